@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.lanternfish</groupId>
+    <artifactId>lanternfish</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lanternfish-acceptance</artifactId>
+  <description>Tests of whole clusters through real clients</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.lanternfish</groupId>
+      <artifactId>lanternfish-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

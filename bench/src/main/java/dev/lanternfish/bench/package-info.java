@@ -1,0 +1,2 @@
+/** Benchmarks that check every answer. */
+package dev.lanternfish.bench;

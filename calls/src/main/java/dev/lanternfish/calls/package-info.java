@@ -1,0 +1,2 @@
+/** Routing, sharing, storing, queueing and hedging of model calls. */
+package dev.lanternfish.calls;

@@ -1,0 +1,2 @@
+/** The lanternfish command. */
+package dev.lanternfish.cli;

@@ -1,0 +1,2 @@
+/** Membership, the keeper, quota permits and statement leases. */
+package dev.lanternfish.cluster;

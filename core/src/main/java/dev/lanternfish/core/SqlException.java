@@ -1,0 +1,37 @@
+package dev.lanternfish.core;
+
+import com.google.common.base.Throwables;
+import org.jspecify.annotations.Nullable;
+
+/** A failure as a client sees it: a SQLSTATE and a message that names the cause. */
+public class SqlException extends RuntimeException {
+  private final SqlState state;
+
+  public SqlException(SqlState state, String message) {
+    this(state, message, null);
+  }
+
+  public SqlException(SqlState state, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.state = state;
+  }
+
+  public static SqlException unsupported(String feature) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  /** The first SqlException among the causes, or else an internal error that wraps the failure. */
+  public static SqlException from(Throwable failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof SqlException found) {
+        return found;
+      }
+    }
+    return new SqlException(
+        SqlState.INTERNAL_ERROR, "internal error: " + Throwables.getRootCause(failure), failure);
+  }
+
+  public SqlState state() {
+    return state;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lanternfish.core;
+
+import dev.lanternfish.core.model.ModelSettings;
+import java.time.Instant;
+import java.time.ZoneId;
+
+/**
+ * What every node needs to know about a statement. All of it stays the same when work is replayed.
+ *
+ * @param id unique in the cluster; {@code query_id} in system.queries and in logs
+ * @param coordinator the name of the node that grants the statement's leases
+ * @param job whether it runs in the background, and so yields the quota to analysts
+ * @param now the value of {@code now()}
+ */
+public record StatementContext(
+    String id,
+    String coordinator,
+    String user,
+    boolean job,
+    Instant now,
+    ZoneId timeZone,
+    ModelSettings models) {}

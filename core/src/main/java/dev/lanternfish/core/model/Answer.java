@@ -1,0 +1,24 @@
+package dev.lanternfish.core.model;
+
+/** How one row's call ended. */
+public sealed interface Answer {
+  /** A validated value of the function's result type. */
+  record Value(Object value) implements Answer {}
+
+  /**
+   * A failure of this row alone, which follows the error policy.
+   *
+   * @param message never holds the row's text or a key
+   */
+  record RowFailure(Reason reason, String message) implements Answer {}
+
+  enum Reason {
+    INPUT_TOO_LONG,
+    INVALID_INPUT,
+    FILTERED,
+    REFUSED,
+    CUT_OFF,
+    OFF_SCHEMA,
+    ATTEMPTS_USED_UP
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lanternfish.core.model;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One task's way to the models. No method blocks, and any thread may call them. */
+public interface ModelCaller extends AutoCloseable {
+  /**
+   * Asks about one row. The future completes on a network thread, so its listeners only hand over.
+   * It fails with a SqlException if the whole statement must fail. Cancelling it withdraws the
+   * call.
+   *
+   * @param arguments none null, and of the function's parameter types, except that a first argument
+   *     of type text is a Slice of UTF-8 that the callee may keep
+   * @param sample tells apart rows with equal arguments when the temperature is above 0
+   */
+  CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
+
+  /** Withdraws every call that is still open. */
+  @Override
+  void close();
+}

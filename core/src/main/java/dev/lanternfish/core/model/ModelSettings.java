@@ -1,0 +1,19 @@
+package dev.lanternfish.core.model;
+
+/** The session settings that govern a statement's model calls. */
+public record ModelSettings(
+    ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
+  public static final ModelSettings DEFAULT =
+      new ModelSettings(ErrorPolicy.ERROR, true, true, 16, Budget.UNLIMITED);
+
+  public enum ErrorPolicy {
+    ERROR,
+    NULL
+  }
+
+  /** What a statement may spend across the cluster. */
+  public record Budget(long calls, long tokens, double cost) {
+    public static final Budget UNLIMITED =
+        new Budget(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
+  }
+}

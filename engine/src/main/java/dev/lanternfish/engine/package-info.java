@@ -1,0 +1,2 @@
+/** The coordinator: sessions, transactions, jobs, users and system tables. */
+package dev.lanternfish.engine;

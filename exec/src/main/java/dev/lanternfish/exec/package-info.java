@@ -1,0 +1,2 @@
+/** Drivers, memory budgets, streaming operators and the asynchronous call operator. */
+package dev.lanternfish.exec;

@@ -1,0 +1,2 @@
+/** The OpenAI-compatible client. */
+package dev.lanternfish.gateway;

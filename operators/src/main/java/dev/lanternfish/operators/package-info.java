@@ -1,0 +1,2 @@
+/** Operators that hold rows: aggregation, joins, sorting and windows, with spilling. */
+package dev.lanternfish.operators;

@@ -1,0 +1,2 @@
+/** The PostgreSQL protocol. */
+package dev.lanternfish.pgwire;

@@ -1,0 +1,2 @@
+/** The physical plan that coordinators send to workers. */
+package dev.lanternfish.plan;

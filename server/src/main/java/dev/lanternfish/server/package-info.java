@@ -1,0 +1,2 @@
+/** Assembles a node, with its metrics, health checks and console. */
+package dev.lanternfish.server;

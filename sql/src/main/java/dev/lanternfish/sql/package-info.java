@@ -1,0 +1,2 @@
+/** SQL text to statements and relational algebra. */
+package dev.lanternfish.sql;

@@ -1,0 +1,2 @@
+/** Object stores and the catalog log. */
+package dev.lanternfish.store;

@@ -1,0 +1,2 @@
+/** Iceberg tables, Parquet and other data files. */
+package dev.lanternfish.tables;
