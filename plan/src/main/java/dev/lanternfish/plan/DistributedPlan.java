@@ -1,0 +1,20 @@
+package dev.lanternfish.plan;
+
+import dev.lanternfish.core.model.CallSite;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * All the work of one statement.
+ *
+ * @param fragments each after those that it reads, so the last is the root, which runs on the
+ *     coordinator
+ * @param callSites by id
+ * @param limitedSites the ids of the call sites under a LIMIT, whose hedges must fit in its slack
+ */
+public record DistributedPlan(
+    List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites) {
+  public Fragment root() {
+    return fragments.getLast();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.lanternfish.plan;
+
+import java.util.Optional;
+
+/**
+ * A part of a plan that runs as one or more tasks, with no exchange inside it. It holds at most one
+ * {@link Scan}, and exactly one {@link RemoteSource} reads it, unless it is the plan's root.
+ *
+ * @param id its position in {@link DistributedPlan#fragments}
+ */
+public record Fragment(int id, PlanNode root, Placement placement, Partitioning output) {
+  public enum Placement {
+    /** One task, on the statement's coordinator. It gets all the splits of its scan. */
+    COORDINATOR,
+    /** One task, on any worker. It gets all the splits of its scan. */
+    SINGLE,
+    /**
+     * Any number of tasks, across the workers. They share out the splits of the scan, and each gets
+     * its own part of a hashed or spread input and all of a broadcast one.
+     */
+    WORKERS
+  }
+
+  public Optional<Scan> scan() {
+    return root.descendants().filter(Scan.class::isInstance).map(Scan.class::cast).findFirst();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.lanternfish.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One step of a {@link Fragment}. Columns are positions: an expression or a column number in a node
+ * refers to its input's row, unless the node says otherwise. A row may have no columns at all.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface PlanNode
+    permits Aggregate,
+        Filter,
+        Generate,
+        GroupingSets,
+        Join,
+        Limit,
+        ModelCall,
+        ModelFilter,
+        Project,
+        RemoteSource,
+        Scan,
+        Sort,
+        TableWrite,
+        TopK,
+        ValueRows,
+        Window {
+  /** The types of the columns that this node puts out. */
+  List<SqlType> types();
+
+  List<PlanNode> inputs();
+
+  /** This node and all below it in the same fragment, parents first. */
+  default Stream<PlanNode> descendants() {
+    return Stream.concat(Stream.of(this), inputs().stream().flatMap(PlanNode::descendants));
+  }
+}

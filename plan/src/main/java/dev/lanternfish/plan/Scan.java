@@ -1,0 +1,31 @@
+package dev.lanternfish.plan;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of the splits that its task is given.
+ *
+ * @param columns positions in the source's columns, or {@link #FILE_PATH}
+ * @param filter a condition over this node's output that may be used to skip files and row groups.
+ *     A {@link Filter} above applies it to rows, so any conjunct may be ignored.
+ */
+public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filter)
+    implements PlanNode {
+  /** The hidden text column of a table that names the data file of each row. */
+  public static final int FILE_PATH = -1;
+
+  @Override
+  public List<SqlType> types() {
+    return columns.stream()
+        .map(column -> column == FILE_PATH ? SqlType.TEXT : source.columns().get(column).type())
+        .toList();
+  }
+
+  @Override
+  public List<PlanNode> inputs() {
+    return List.of();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.lanternfish.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.core.type.Column;
+import java.util.List;
+import java.util.Map;
+
+/** Where a {@link Scan} gets its rows. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface ScanSource {
+  /** The name that EXPLAIN and errors show. */
+  String name();
+
+  List<Column> columns();
+
+  /** An Iceberg table at the current snapshot of one metadata file. */
+  record Table(String name, List<Column> columns, String metadataLocation) implements ScanSource {}
+
+  /**
+   * Files outside any table.
+   *
+   * @param paths with patterns already expanded, so that a replay reads the same files
+   */
+  record Files(
+      String name,
+      List<Column> columns,
+      Format format,
+      List<String> paths,
+      Map<String, String> options)
+      implements ScanSource {}
+
+  /**
+   * Rows that only the statement's coordinator has, such as a system table or the input of COPY. It
+   * finds them by {@code name}.
+   */
+  record Coordinator(String name, List<Column> columns) implements ScanSource {}
+
+  enum Format {
+    PARQUET,
+    CSV,
+    JSON
+  }
+}
