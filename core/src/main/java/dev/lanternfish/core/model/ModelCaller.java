@@ -16,6 +16,9 @@ public interface ModelCaller extends AutoCloseable {
    */
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
+  /** How long recent answers waited at their owners for a permit, smoothed; 0 for stored ones. */
+  long queueMillis();
+
   /** Withdraws every call that is still open. */
   @Override
   void close();

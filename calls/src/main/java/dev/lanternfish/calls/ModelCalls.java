@@ -1,0 +1,30 @@
+package dev.lanternfish.calls;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelCaller;
+
+/** What the rest of a node sees of the model calls. */
+public interface ModelCalls {
+  /** A way to the models for one task of a statement that its coordinator has opened. */
+  ModelCaller caller(StatementContext statement);
+
+  /**
+   * Starts a statement's books, on its coordinator, once for all its attempts. A statement that
+   * passes a budget sees its calls fail with 53400.
+   *
+   * @param alreadySpent what earlier runs of a job paid, which counts against the budgets
+   * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
+   */
+  StatementCalls open(StatementContext statement, CallStats alreadySpent, long maxHedgesPerSite);
+
+  /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
+  void erase(Model retired);
+
+  /** The requests that this node has open at gateways. */
+  long callsInFlight();
+
+  /** The bytes that this node holds as the owner of queued and open calls. */
+  long bufferedBytes();
+}
