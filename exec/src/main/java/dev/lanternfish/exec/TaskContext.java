@@ -1,0 +1,13 @@
+package dev.lanternfish.exec;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.exec.memory.TaskMemory;
+import java.nio.file.Path;
+
+/**
+ * What the operators of one task share.
+ *
+ * @param memory for state that outlives one operator, such as a join's table. It is all freed when
+ *     the task ends.
+ */
+public record TaskContext(StatementContext statement, TaskMemory memory, Path spillDirectory) {}

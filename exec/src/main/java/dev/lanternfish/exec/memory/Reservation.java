@@ -1,0 +1,81 @@
+package dev.lanternfish.exec.memory;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+
+/** The bytes that one operator or shared structure holds. Any thread may use it. */
+public final class Reservation implements AutoCloseable {
+  /** Bytes are taken from the pool in these steps, so most changes do not touch its lock. */
+  private static final long STEP_BYTES = 64 << 10;
+
+  private final TaskMemory task;
+  private final long minimumBytes;
+  private long bytes;
+  private long takenBytes;
+  private boolean closed;
+
+  Reservation(TaskMemory task, long minimumBytes) {
+    this.task = task;
+    this.minimumBytes = minimumBytes;
+    this.takenBytes = minimumBytes;
+  }
+
+  public synchronized long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Changes the size, unless that needs more than is free. Shrinking always works, as does any size
+   * up to the minimum. An operator that is refused spills, or takes no more input.
+   */
+  public synchronized boolean tryResize(long newBytes) {
+    long more = roundUp(newBytes) - takenBytes;
+    if (more > 0 && !closed) {
+      if (!task.tryGrow(more)) {
+        return false;
+      }
+      takenBytes += more;
+    }
+    forceResize(newBytes);
+    return true;
+  }
+
+  /**
+   * Changes the size of what cannot be spilled, or fails with 53200.
+   *
+   * @param what names the holder in the error, such as "a window's partition"
+   */
+  public void resize(long newBytes, String what) {
+    if (!tryResize(newBytes)) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: %s needs %d MB, which is more than this node has free for a statement"
+              .formatted(what, Math.ceilDiv(newBytes, 1 << 20)));
+    }
+  }
+
+  /** Records a bounded amount that is already allocated, such as one page, free or not. */
+  public synchronized void forceResize(long newBytes) {
+    if (closed) {
+      return;
+    }
+    bytes = newBytes;
+    long needed = roundUp(newBytes);
+    if (needed != takenBytes) {
+      task.add(needed - takenBytes);
+      takenBytes = needed;
+    }
+  }
+
+  private long roundUp(long size) {
+    return size <= minimumBytes ? minimumBytes : Math.ceilDiv(size, STEP_BYTES) * STEP_BYTES;
+  }
+
+  @Override
+  public synchronized void close() {
+    task.add(-takenBytes);
+    takenBytes = 0;
+    bytes = 0;
+    closed = true;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.lanternfish.exec.memory;
+
+/** One task's part of a {@link MemoryPool}. Any thread may use it. */
+public final class TaskMemory implements AutoCloseable {
+  private final MemoryPool pool;
+  private final String statement;
+  private final boolean calling;
+  // Guarded by the pool.
+  private long bytes;
+  private boolean closed;
+
+  TaskMemory(MemoryPool pool, String statement, boolean calling) {
+    this.pool = pool;
+    this.statement = statement;
+    this.calling = calling;
+  }
+
+  /** Sets aside the sum of the minimums that this task's reservations will be given. */
+  public boolean tryAdmit(long minimumBytes) {
+    synchronized (pool) {
+      if (closed || !pool.tryAdmit(statement, calling, minimumBytes)) {
+        return false;
+      }
+      bytes += minimumBytes;
+      return true;
+    }
+  }
+
+  /** A reservation with no guaranteed minimum. */
+  public Reservation reserve() {
+    return reserve(0);
+  }
+
+  /** A reservation that takes over part of what admission set aside, and frees it on closing. */
+  public Reservation reserve(long minimumBytes) {
+    return new Reservation(this, minimumBytes);
+  }
+
+  public boolean hasRoomToSpare(long more) {
+    return pool.hasRoomToSpare(statement, calling, more);
+  }
+
+  public long bytes() {
+    synchronized (pool) {
+      return bytes;
+    }
+  }
+
+  boolean tryGrow(long more) {
+    synchronized (pool) {
+      if (!hasRoomToSpare(more)) {
+        return false;
+      }
+      add(more);
+      return true;
+    }
+  }
+
+  void add(long more) {
+    synchronized (pool) {
+      if (!closed) {
+        bytes += more;
+        pool.add(statement, calling, more);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (pool) {
+      add(-bytes);
+      closed = true;
+    }
+  }
+}

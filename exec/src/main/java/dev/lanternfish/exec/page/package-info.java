@@ -1,0 +1,2 @@
+/** Pages as bytes, on the network and on disk, and ways to reshape them. */
+package dev.lanternfish.exec.page;

@@ -1,0 +1,31 @@
+package dev.lanternfish.exec.pipeline;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.SortKey;
+import java.util.List;
+
+/**
+ * Lays out one task's pipelines. Rows are in order only within a driver, so a node whose output has
+ * an order must end in one driver. The methods that move rows between drivers end the pipeline that
+ * they are given, or return it as it is if it already suits.
+ */
+public interface TaskPlanner {
+  TaskContext task();
+
+  /** The pipeline that puts out a node's rows. */
+  Pipeline plan(PlanNode node);
+
+  /** All the rows, in one driver. */
+  Pipeline gather(Pipeline input);
+
+  /** All the rows in one driver, in the order that each of the input's drivers has them in. */
+  Pipeline merge(Pipeline input, List<SqlType> types, List<SortKey> keys);
+
+  /** The rows dealt out so that those with equal keys meet in one driver. No keys gather. */
+  Pipeline partition(Pipeline input, List<SqlType> types, List<Integer> keys);
+
+  /** Ends a pipeline whose last operator puts out nothing, such as a join's build side. */
+  void end(Pipeline pipeline);
+}
