@@ -1,0 +1,140 @@
+package dev.lanternfish.plan.logical;
+
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.Window.BoundKind;
+import dev.lanternfish.plan.Window.Exclusion;
+import dev.lanternfish.plan.Window.Unit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relation. Each node keeps the variables of its inputs and may add more, except for {@link
+ * Aggregate} and {@link SetOperation}, which put out only their own. Nothing needs projecting away:
+ * the planner drops what is unused. Any term may hold model calls and subqueries.
+ */
+public sealed interface Rel {
+  /** What a query without FROM selects from. */
+  Rel ONE_ROW = new Rows(List.of(), List.of(List.of()));
+
+  /** A node with one input. */
+  sealed interface Unary extends Rel {
+    Rel input();
+  }
+
+  /**
+   * Each variable is the source's column at the same index of {@code positions}, where -1 is the
+   * file path.
+   */
+  record Scan(ScanSource source, List<Variable> variables, List<Integer> positions)
+      implements Rel {}
+
+  /** A VALUES list. */
+  record Rows(List<Variable> variables, List<List<Term>> rows) implements Rel {}
+
+  record Filter(Rel input, Term condition) implements Unary {}
+
+  /** Adds variables. The assignments do not see each other. */
+  record Compute(Rel input, List<Assignment> assignments) implements Unary {}
+
+  /** GROUP BY, or with no calls DISTINCT. With no keys it gives one row even for an empty input. */
+  record Aggregate(Rel input, List<Assignment> keys, List<AggregateValue> calls) implements Unary {}
+
+  /**
+   * As {@link dev.lanternfish.plan.AggregateCall}. {@code ai_agg} is not one: it is a model call on
+   * an {@code array_agg} filtered to texts that are not NULL.
+   */
+  record AggregateValue(
+      Variable variable,
+      String function,
+      List<Term> arguments,
+      boolean distinct,
+      @Nullable Term filter,
+      List<Ordering> orderBy) {}
+
+  /**
+   * As {@link dev.lanternfish.plan.GroupingSets}. GROUPING SETS is an {@link Aggregate} directly
+   * above this node, keyed by its keys' variables and the set's index. The planner sees to it that
+   * an empty set has its row even for an empty input.
+   *
+   * @param sets each a list of indexes into {@code keys}
+   */
+  record Expand(Rel input, List<Assignment> keys, List<List<Integer>> sets, Variable setIndex)
+      implements Unary {}
+
+  /**
+   * A join, which is lateral if the right side uses variables of the left.
+   *
+   * @param mark the variable that a MARK join adds, else null
+   */
+  record Join(JoinKind kind, Rel left, Rel right, Term condition, @Nullable Variable mark)
+      implements Rel {
+    public Join(JoinKind kind, Rel left, Rel right, Term condition) {
+      this(kind, left, right, condition, null);
+    }
+  }
+
+  /**
+   * Only the planner makes those after FULL. They mean what they do in {@link
+   * dev.lanternfish.plan.Join}.
+   */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    SINGLE,
+    SEMI,
+    ANTI,
+    MARK
+  }
+
+  /** The order holds through any Compute, Filter, Generate and Limit above. */
+  record Sort(Rel input, List<Ordering> orderBy) implements Unary {}
+
+  /** A count of {@link Long#MAX_VALUE} is LIMIT ALL. */
+  record Limit(Rel input, long offset, long count) implements Unary {}
+
+  record Window(Rel input, List<Term> partitionBy, List<Ordering> orderBy, List<WindowValue> calls)
+      implements Unary {}
+
+  record WindowValue(
+      Variable variable,
+      String function,
+      List<Term> arguments,
+      @Nullable Term filter,
+      Frame frame) {}
+
+  record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
+    public static final Frame DEFAULT =
+        new Frame(
+            Unit.RANGE,
+            new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new Bound(BoundKind.CURRENT_ROW, null),
+            Exclusion.NO_OTHERS);
+  }
+
+  /** The offset is as in {@link dev.lanternfish.plan.Window.Bound}. */
+  record Bound(BoundKind kind, @Nullable Term offset) {}
+
+  /** As {@link dev.lanternfish.plan.Generate}. In FROM, its input is {@link #ONE_ROW}. */
+  record Generate(Rel input, List<Generator> functions, @Nullable Variable ordinal, boolean outer)
+      implements Unary {}
+
+  record Generator(String function, List<Term> arguments, List<Variable> variables) {}
+
+  /**
+   * Each branch has one output for each variable, of its type. EXCEPT and INTERSECT have two
+   * branches.
+   */
+  record SetOperation(SetKind kind, List<Query> branches, List<Variable> variables)
+      implements Rel {}
+
+  enum SetKind {
+    UNION_ALL,
+    UNION,
+    INTERSECT_ALL,
+    INTERSECT,
+    EXCEPT_ALL,
+    EXCEPT
+  }
+}

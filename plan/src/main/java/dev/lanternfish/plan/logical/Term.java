@@ -1,0 +1,99 @@
+package dev.lanternfish.plan.logical;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A typed expression. It is an {@link Expr} with variables, model calls and subqueries. */
+public sealed interface Term
+    permits Variable,
+        Term.Literal,
+        Term.Call,
+        Term.Special,
+        Term.ModelAnswer,
+        Term.ModelError,
+        Term.Subquery {
+  SqlType type();
+
+  /** The direct parts. A subquery has none. */
+  default List<Term> arguments() {
+    return List.of();
+  }
+
+  /** This term with each of its direct parts replaced. */
+  default Term mapArguments(UnaryOperator<Term> replace) {
+    List<Term> mapped = arguments().stream().map(replace).toList();
+    return switch (this) {
+      case Variable _, Literal _, Subquery _ -> this;
+      case Call call -> new Call(call.function(), mapped, call.type());
+      case Special special -> new Special(special.form(), mapped, special.type());
+      case ModelAnswer call ->
+          new ModelAnswer(call.function(), call.model(), mapped, call.occurrence());
+      case ModelError _ -> new ModelError(mapped.getFirst());
+    };
+  }
+
+  /** As {@link Expr.Constant}. */
+  record Literal(SqlType type, @Nullable Object value) implements Term {}
+
+  /** As {@link Expr.Call}. */
+  record Call(String function, List<Term> arguments, SqlType type) implements Term {}
+
+  /** As {@link Expr.Special}. */
+  record Special(Expr.Form form, List<Term> arguments, SqlType type) implements Term {}
+
+  /**
+   * A model call. Equal calls are made once, so a term may be repeated freely.
+   *
+   * @param occurrence 0 at temperature 0. Above it, a number for each call in the statement's text,
+   *     since each is a sample of its own.
+   */
+  record ModelAnswer(ModelFunction function, Model model, List<Term> arguments, int occurrence)
+      implements Term {
+    @Override
+    public SqlType type() {
+      return function.resultType();
+    }
+  }
+
+  /** {@code ai_error} of a {@link ModelAnswer}. */
+  record ModelError(Term call) implements Term {
+    @Override
+    public SqlType type() {
+      return SqlType.TEXT;
+    }
+
+    @Override
+    public List<Term> arguments() {
+      return List.of(call);
+    }
+  }
+
+  /**
+   * A query within an expression. It is correlated if it uses variables that it does not define.
+   *
+   * @param value over the query's variables and those outside it
+   */
+  record Subquery(Kind kind, Rel query, Term value) implements Term {
+    public enum Kind {
+      /** The value for the only row, NULL for none, and an error for more. */
+      SCALAR,
+      /**
+       * The three-valued OR of the value over all rows. For EXISTS the value is true, for {@code x
+       * IN} it is {@code x = column}, and ALL is the negation of ANY of a negation.
+       */
+      ANY,
+      /** An array of the value for each row, in the query's order. */
+      ARRAY
+    }
+
+    @Override
+    public SqlType type() {
+      return kind == Kind.ARRAY ? SqlType.arrayOf(value.type()) : value.type();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The relational algebra that the binder writes and the planner rewrites. */
+package dev.lanternfish.plan.logical;
