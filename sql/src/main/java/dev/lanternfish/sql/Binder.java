@@ -1,0 +1,43 @@
+package dev.lanternfish.sql;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import java.util.List;
+
+/** Resolves names and types by PostgreSQL's rules, and builds relational algebra. */
+public final class Binder {
+  public Binder(CatalogView catalog, StatementContext context) {}
+
+  /**
+   * Infers parameter types and result columns.
+   *
+   * @param declaredTypes UNKNOWN where the client named no type; may be shorter than needed
+   */
+  public Description describe(DataStatement statement, List<SqlType> declaredTypes) {
+    throw SqlException.unsupported("binding");
+  }
+
+  /** The parameters have the types that {@link #describe} gave, and are bound as constants. */
+  public BoundStatement bind(DataStatement statement, List<Expr.Constant> parameters) {
+    throw SqlException.unsupported("binding");
+  }
+
+  /**
+   * Appends all rows of a source to a table, as COPY FROM does. It checks no privilege.
+   *
+   * @param source its columns are named as the table's columns that they fill
+   */
+  public BoundStatement.Append bindLoad(Relation.Table table, ScanSource source) {
+    throw SqlException.unsupported("binding");
+  }
+
+  /** Fails unless the column's default is a valid expression that fits its type. */
+  public void checkDefault(ColumnDefinition column) {
+    throw SqlException.unsupported("binding");
+  }
+}

@@ -1,0 +1,46 @@
+package dev.lanternfish.sql;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement may know about the catalog and its session, as of one snapshot. */
+public interface CatalogView {
+  /** The table or view of that name, by the search path if the name has no schema. */
+  Optional<Relation> relation(QualifiedName name);
+
+  /** Fails with 42501 unless the user holds the privilege. */
+  void checkPrivilege(Relation relation, Privilege privilege);
+
+  /** The catalog in which a view's query is bound, which has the privileges of the view's owner. */
+  CatalogView insideView(Relation.View view);
+
+  /**
+   * The named model, or with null the default one of that kind. Fails if there is none, or if the
+   * user may not use it. The binder checks the kind of a named model.
+   */
+  Model model(@Nullable String name, Model.Kind kind);
+
+  /**
+   * The rows of {@code read_parquet}, {@code read_csv}, {@code read_json} or {@code read_iceberg}.
+   * Fails if the user may not read server-side files.
+   *
+   * @param format the function's name after {@code read_}
+   * @param options its named arguments, as text
+   */
+  ScanSource files(String format, String path, Map<String, String> options);
+
+  /**
+   * A function that depends on the session or the catalog, such as {@code version} or {@code
+   * format_type}. It takes precedence over a built-in of the same name. The keywords CURRENT_USER,
+   * SESSION_USER, CURRENT_SCHEMA and CURRENT_CATALOG arrive as {@code current_user}, {@code
+   * session_user}, {@code current_schema} and {@code current_database}. A cast of text to {@code
+   * regclass} arrives as {@code regclassin(text)}, which returns oid, and a cast of a number to it
+   * as {@code regclassout(oid)}, which returns text; likewise for the other {@code reg} types.
+   */
+  Optional<CatalogFunction> function(String name, int argumentCount);
+}

@@ -1,0 +1,15 @@
+package dev.lanternfish.sql;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.statement.Statement;
+import java.util.List;
+
+/** Turns SQL text into statements. */
+public final class SqlParser {
+  private SqlParser() {}
+
+  /** The statements between the semicolons, leaving out empty ones. */
+  public static List<Statement> parse(String sql) {
+    throw SqlException.unsupported("parsing");
+  }
+}

@@ -1,0 +1,55 @@
+package dev.lanternfish.sql.statement;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Statements about users, roles and privileges. A role's attributes are {@code password} (empty for
+ * PASSWORD NULL), and {@code login} and {@code superuser} as "true" or "false". CREATE USER implies
+ * {@code login}.
+ */
+public sealed interface AccessStatement extends Statement {
+  enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    USAGE,
+    CREATE
+  }
+
+  /** What privileges are granted on. */
+  sealed interface Securable {
+    record Tables(List<QualifiedName> names) implements Securable {}
+
+    record AllTablesInSchemas(List<String> schemas) implements Securable {}
+
+    record Models(List<String> names) implements Securable {}
+
+    record Schemas(List<String> names) implements Securable {}
+  }
+
+  record CreateRole(String name, Map<String, String> attributes) implements AccessStatement {}
+
+  record AlterRole(String name, Map<String, String> attributes) implements AccessStatement {}
+
+  /** {@code ALTER USER name SET setting = value}, or with a null value, RESET. */
+  record AlterRoleSetting(String name, String setting, @Nullable String value)
+      implements AccessStatement {}
+
+  record DropRoles(List<String> names, boolean ifExists) implements AccessStatement {}
+
+  /** ALL is already expanded. The grantee PUBLIC is "public". */
+  record Grant(Set<Privilege> privileges, Securable on, List<String> grantees)
+      implements AccessStatement {}
+
+  record Revoke(Set<Privilege> privileges, Securable on, List<String> grantees)
+      implements AccessStatement {}
+
+  record GrantRoles(List<String> roles, List<String> members) implements AccessStatement {}
+
+  record RevokeRoles(List<String> roles, List<String> members) implements AccessStatement {}
+}

@@ -1,0 +1,34 @@
+package dev.lanternfish.sql.statement;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlNode;
+
+/** A statement that the binder turns into relational algebra. Only the binder reads its tree. */
+public sealed interface DataStatement extends Statement {
+  /** The statement's own text, which parses back to the same statement. */
+  String sql();
+
+  /** SELECT, VALUES, TABLE or WITH. */
+  record Query(String sql, SqlNode tree) implements DataStatement {}
+
+  record Insert(String sql, SqlNode tree) implements DataStatement {}
+
+  record Update(String sql, SqlNode tree) implements DataStatement {}
+
+  record Delete(String sql, SqlNode tree) implements DataStatement {}
+
+  record Merge(String sql, SqlNode tree) implements DataStatement {}
+
+  /** Binds to its query, with the column names applied, and with no rows if it says NO DATA. */
+  record CreateTableAs(
+      String sql,
+      QualifiedName name,
+      boolean temporary,
+      boolean ifNotExists,
+      List<String> columnNames,
+      Map<String, String> options,
+      Query query,
+      boolean withData)
+      implements DataStatement {}
+}

@@ -1,0 +1,53 @@
+package dev.lanternfish.sql.statement;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Statements that define tables, views and schemas. */
+public sealed interface SchemaStatement extends Statement {
+  enum RelationKind {
+    TABLE,
+    VIEW
+  }
+
+  record CreateTable(
+      QualifiedName name,
+      boolean temporary,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      Map<String, String> options)
+      implements SchemaStatement {}
+
+  /** {@code columnNames} renames the query's first columns, and may be empty. */
+  record CreateView(
+      QualifiedName name,
+      boolean temporary,
+      boolean orReplace,
+      List<String> columnNames,
+      DataStatement.Query query)
+      implements SchemaStatement {}
+
+  record DropRelations(
+      RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+
+  /** ALTER TABLE or ALTER VIEW. */
+  record AlterRelation(
+      RelationKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
+      implements SchemaStatement {}
+
+  record Truncate(List<QualifiedName> names) implements SchemaStatement {}
+
+  /** {@code OPTIMIZE [TABLE] t} or {@code VACUUM [FULL] t}: merges small files. */
+  record Compact(QualifiedName name) implements SchemaStatement {}
+
+  /** {@code COMMENT ON TABLE | VIEW | COLUMN}. A null text removes the comment. */
+  record Comment(QualifiedName relation, @Nullable String column, @Nullable String text)
+      implements SchemaStatement {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements SchemaStatement {}
+
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+}
