@@ -18,6 +18,7 @@ public sealed interface PlanNode
         Join,
         Limit,
         ModelCall,
+        ModelFilter,
         Project,
         RemoteSource,
         Scan,
