@@ -1,0 +1,213 @@
+package dev.lanternfish.fakemodel;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** How the service behaves. Each option is also a key of POST /config, with underscores. */
+public final class Behavior {
+  @Option(
+      names = "--quota",
+      description = "Requests admitted in any sliding second; 0 for no limit.")
+  long quota = 15_000;
+
+  @Option(names = "--requests-per-minute", description = "The same for any sliding minute.")
+  long requestsPerMinute;
+
+  @Option(
+      names = "--tokens-per-minute",
+      description = "Prompt tokens plus output caps admitted in any sliding minute.")
+  long tokensPerMinute;
+
+  @Option(
+      names = "--refused-count",
+      arity = "0..1",
+      description = "Refused requests use up the quota too.")
+  boolean refusedCount;
+
+  @Option(names = "--retry-after", description = "The Retry-After header of a 429; empty for none.")
+  String retryAfter = "1";
+
+  @Option(
+      names = "--median",
+      converter = DurationText.class,
+      description = "Median latency, such as 300ms.")
+  Duration median = Duration.ofMillis(300);
+
+  @Option(names = "--sigma", description = "Spread of the log-normal latency.")
+  double sigma = 0.4;
+
+  @Option(names = "--tail-share", description = "Share of requests that are slow.")
+  double tailShare = 0.01;
+
+  @Option(
+      names = "--tail-min",
+      converter = DurationText.class,
+      description = "Least latency of a slow request.")
+  Duration tailMin = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--tail-max",
+      converter = DurationText.class,
+      description = "Greatest latency of a slow request.")
+  Duration tailMax = Duration.ofSeconds(40);
+
+  @Option(
+      names = "--stalled",
+      arity = "0..1",
+      description = "Hold every reply until this is switched off.")
+  boolean stalled;
+
+  @Option(names = "--fail-with", description = "Refuse every request: ${COMPLETION-CANDIDATES}.")
+  Refusal failWith = Refusal.NONE;
+
+  @Option(
+      names = "--share-429",
+      description = "Share of requests refused although within the quota.")
+  double share429;
+
+  @Option(names = "--share-500", description = "Share that fail with status 500.")
+  double share500;
+
+  @Option(names = "--share-reset", description = "Share whose stream or connection is reset.")
+  double shareReset;
+
+  @Option(names = "--share-malformed", description = "Share answered with half of the JSON.")
+  double shareMalformed;
+
+  @Option(
+      names = "--share-cut-off",
+      description = "Share of chat answers that end with finish_reason length.")
+  double shareCutOff;
+
+  @Option(
+      names = "--share-mixed-up",
+      description = "Share of batched replies that repeat an index or id.")
+  double shareMixedUp;
+
+  @Option(
+      names = "--reset-whole-conn",
+      arity = "0..1",
+      description = "On HTTP/2, reset the connection and not the stream.")
+  boolean resetWholeConnection;
+
+  @Option(
+      names = "--true-percent",
+      description = "Percentage of inputs for which a yes/no answer is yes.")
+  int truePercent = 20;
+
+  @Option(
+      names = "--shuffle-embeddings",
+      arity = "0..1",
+      description = "Return embeddings out of order.")
+  boolean shuffleEmbeddings;
+
+  @Option(
+      names = "--float-embeddings",
+      arity = "0..1",
+      description = "Return numbers even when asked for base64.")
+  boolean floatEmbeddings;
+
+  @Option(names = "--max-embedding-inputs", description = "Most inputs in one embeddings request.")
+  int maxEmbeddingInputs = 2048;
+
+  @Option(names = "--context-tokens", description = "Longest input, in tokens.")
+  int contextTokens = 128_000;
+
+  @Option(names = "--omit-usage", arity = "0..1", description = "Leave usage out of replies.")
+  boolean omitUsage;
+
+  @Option(
+      names = "--integer-error-codes",
+      arity = "0..1",
+      description = "Give error codes as integers, as vLLM does.")
+  boolean integerErrorCodes;
+
+  @Option(
+      names = "--reject-parameter",
+      description = "A request field to refuse as unsupported, such as max_tokens.")
+  String rejectParameter = "";
+
+  @Option(names = "--api-key", description = "The bearer token to insist on.")
+  String apiKey = "";
+
+  @Option(names = "--input-price", description = "Price of a million input tokens.")
+  double inputPrice = 0.15;
+
+  @Option(names = "--output-price", description = "Price of a million output tokens.")
+  double outputPrice = 0.60;
+
+  @Option(names = "--max-streams", description = "Streams at once on a new HTTP/2 connection.")
+  int maxStreams = 100_000;
+
+  @Option(
+      names = "--requests-per-connection",
+      description = "Retire a connection after this many; 0 for never.")
+  int requestsPerConnection;
+
+  @Option(
+      names = "--idle-timeout",
+      converter = DurationText.class,
+      description = "Close a new HTTP/1.1 connection once idle this long; 0 for never.")
+  Duration idleTimeout = Duration.ZERO;
+
+  /**
+   * A copy with some options changed.
+   *
+   * @throws IllegalArgumentException naming the key or value that is wrong
+   */
+  public Behavior with(Map<String, ?> changes) {
+    Map<String, Object> values = new LinkedHashMap<>(describe());
+    values.putAll(changes);
+    Behavior changed = new Behavior();
+    try {
+      new CommandLine(changed)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .setExpandAtFiles(false)
+          .parseArgs(
+              values.entrySet().stream()
+                  .map(entry -> "--" + entry.getKey().replace('_', '-') + "=" + entry.getValue())
+                  .toArray(String[]::new));
+    } catch (CommandLine.ParameterException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    changed.describe().forEach(Behavior::checkRange);
+    return changed;
+  }
+
+  Map<String, Object> describe() {
+    Map<String, Object> values = new TreeMap<>();
+    for (OptionSpec option : CommandSpec.forAnnotatedObject(this).options()) {
+      Object value = option.getValue();
+      values.put(
+          option.longestName().substring(2).replace('-', '_'),
+          value instanceof Duration duration ? duration.toNanos() / 1e9 : value);
+    }
+    return values;
+  }
+
+  private static void checkRange(String key, @Nullable Object value) {
+    if (value instanceof Number number && !(number.doubleValue() >= 0)) {
+      throw new IllegalArgumentException(key + " must not be negative");
+    }
+    if (value instanceof Double share && key.contains("share") && share > 1) {
+      throw new IllegalArgumentException(key + " must be between 0 and 1");
+    }
+  }
+
+  /** Reads "300ms", "20s" or a number of seconds. */
+  static final class DurationText implements CommandLine.ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      double nanosEach = text.endsWith("ms") ? 1e6 : 1e9;
+      return Duration.ofNanos(
+          Math.round(Double.parseDouble(text.replaceFirst("m?s$", "")) * nanosEach));
+    }
+  }
+}

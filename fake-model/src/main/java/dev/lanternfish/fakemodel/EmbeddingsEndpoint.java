@@ -1,0 +1,68 @@
+package dev.lanternfish.fakemodel;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** POST /v1/embeddings. */
+final class EmbeddingsEndpoint {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  private EmbeddingsEndpoint() {}
+
+  static ObjectNode answer(JsonNode request, Question question, Behavior behavior) {
+    JsonNode inputs =
+        request.path("input").isArray()
+            ? request.get("input")
+            : NODES.arrayNode().add(request.path("input"));
+    checkArgument(!inputs.isEmpty(), "input is empty");
+    checkArgument(
+        inputs.size() <= behavior.maxEmbeddingInputs,
+        "too many inputs, the maximum is %s",
+        behavior.maxEmbeddingInputs);
+    boolean base64 =
+        request.path("encoding_format").asText().equals("base64") && !behavior.floatEmbeddings;
+
+    List<ObjectNode> items = new ArrayList<>();
+    long bytes = 0;
+    for (JsonNode input : inputs) {
+      checkArgument(
+          input.isTextual() && !input.asText().isEmpty(),
+          "an input must be a string that is not empty");
+      int inputBytes = Question.bytes(input.asText());
+      bytes += inputBytes;
+      question.longestInputTokens =
+          Math.max(question.longestInputTokens, Question.tokens(inputBytes));
+      float[] vector = question.addRow(input.asText()).embedding();
+      ObjectNode item = NODES.objectNode().put("object", "embedding").put("index", items.size());
+      items.add(
+          base64 ? item.put("embedding", littleEndian(vector)) : item.putPOJO("embedding", vector));
+    }
+    question.inputTokens = Question.tokens(bytes);
+    if (behavior.shuffleEmbeddings) {
+      Collections.shuffle(items, ThreadLocalRandom.current());
+    }
+    if (ModelService.happens(behavior.shareMixedUp)) {
+      items.getLast().set("index", items.getFirst().get("index"));
+    }
+    ObjectNode reply =
+        NODES.objectNode().put("object", "list").put("model", request.path("model").asText());
+    reply.putArray("data").addAll(items);
+    return reply;
+  }
+
+  private static byte[] littleEndian(float[] vector) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(vector.length * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.asFloatBuffer().put(vector);
+    return bytes.array();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.lanternfish.fakemodel;
+
+import dev.lanternfish.fakemodel.Traffic.Outcome;
+import java.time.Duration;
+
+/** Records arrivals and their outcomes, and decides which are within the quota. */
+final class Ledger {
+  private final long originNanos = System.nanoTime();
+  private final double originSeconds = System.currentTimeMillis() / 1e3;
+  private final Stats stats = new Stats();
+  private final DistinctInputs asked = new DistinctInputs();
+  private final DistinctInputs answered = new DistinctInputs();
+  private final Windows arrived = new Windows();
+  private final Windows admitted = new Windows();
+
+  /** Returns whether the request is within the quota. */
+  synchronized boolean arrive(Exchange exchange, Question question, Behavior behavior) {
+    long nanos = Math.max(0, exchange.arrivalNanos - originNanos);
+    double time = originSeconds + nanos / 1e9;
+    stats.arrive(question.rows.size(), time);
+    question.tags.forEach(
+        (tag, rows) -> stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows, time));
+    stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
+    asked.addAll(question);
+    int second = (int) (time - stats.firstArrival);
+    while (stats.arrivalsPerSecond.size() <= second) {
+      stats.arrivalsPerSecond.add(0L);
+    }
+    stats.arrivalsPerSecond.set(second, stats.arrivalsPerSecond.get(second) + 1);
+
+    int tokens = Math.clamp(question.inputTokens + question.outputCap, 0, 10_000_000);
+    boolean within = (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, behavior);
+    arrived.add(nanos, tokens);
+    if (within) {
+      admitted.add(nanos, tokens);
+    }
+    return within;
+  }
+
+  synchronized void answered(Question question, Behavior behavior) {
+    end(question, Outcome.ANSWERED);
+    answered.addAll(question);
+    stats.inputTokens += question.inputTokens;
+    stats.outputTokens += question.outputTokens;
+    stats.bill +=
+        (question.inputTokens * behavior.inputPrice + question.outputTokens * behavior.outputPrice)
+            / 1e6;
+  }
+
+  synchronized void refused(Question question) {
+    end(question, Outcome.REFUSED);
+  }
+
+  synchronized void failed(Question question, String cause) {
+    end(question, Outcome.FAILED);
+    stats.failedBy.merge(cause, 1L, Long::sum);
+  }
+
+  synchronized void abandoned(Question question) {
+    end(question, Outcome.ABANDONED);
+    stats.abandonedInputTokens += question.inputTokens;
+  }
+
+  synchronized Reply report() {
+    stats.distinctInputs = asked.count();
+    stats.distinctAnswered = answered.count();
+    stats.maxWindow = arrived.second.most();
+    stats.maxMinute = arrived.minute.most();
+    stats.maxMinuteTokens = arrived.minuteTokens.most();
+    stats.now = originSeconds + (System.nanoTime() - originNanos) / 1e9;
+    return Reply.json(stats);
+  }
+
+  private void end(Question question, Outcome outcome) {
+    stats.end(question.rows.size(), outcome);
+    question.tags.forEach((tag, rows) -> stats.tag(tag).end(rows, outcome));
+  }
+
+  private static final class Windows {
+    final SlidingWindow second = new SlidingWindow(Duration.ofSeconds(1));
+    final SlidingWindow minute = new SlidingWindow(Duration.ofMinutes(1));
+    final SlidingWindow minuteTokens = new SlidingWindow(Duration.ofMinutes(1));
+
+    void add(long nanos, int tokens) {
+      second.add(nanos, 1);
+      minute.add(nanos, 1);
+      minuteTokens.add(nanos, tokens);
+    }
+
+    boolean haveRoom(long nanos, int tokens, Behavior limits) {
+      return (limits.quota == 0 || second.sum(nanos) < limits.quota)
+          && (limits.requestsPerMinute == 0 || minute.sum(nanos) < limits.requestsPerMinute)
+          && (limits.tokensPerMinute == 0
+              || minuteTokens.sum(nanos) + tokens <= limits.tokensPerMinute);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.lanternfish.fakemodel;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** What one request asks about, filled in while it is read. */
+final class Question {
+  private static final Pattern TAG = Pattern.compile("\\[tag:([^]]*)]");
+  private static final List<Marker> MARKERS = List.of(Marker.values());
+
+  final List<Answers> rows = new ArrayList<>(1);
+  final Set<Marker> markers = EnumSet.noneOf(Marker.class);
+
+  /** For each [tag:NAME], how many inputs carry it. */
+  final Map<String, Integer> tags = new HashMap<>();
+
+  long inputTokens;
+  long longestInputTokens;
+  long outputTokens;
+  long outputCap;
+
+  static int bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  static long tokens(long bytes) {
+    return Math.ceilDiv(bytes, 4);
+  }
+
+  Answers addRow(String text) {
+    for (Marker marker : MARKERS) {
+      if (text.contains(marker.name())) {
+        markers.add(marker);
+      }
+    }
+    if (text.contains("[tag:")) {
+      TAG.matcher(text)
+          .results()
+          .map((MatchResult tag) -> tag.group(1))
+          .distinct()
+          .forEach(tag -> tags.merge(tag, 1, Integer::sum));
+    }
+    Answers answers = Answers.to(text);
+    rows.add(answers);
+    return answers;
+  }
+}

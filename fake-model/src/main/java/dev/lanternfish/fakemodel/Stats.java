@@ -1,0 +1,43 @@
+package dev.lanternfish.fakemodel;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The reply to GET /stats: all that has reached the service since it started or was reset. */
+@JsonIgnoreProperties(ignoreUnknown = true)
+public final class Stats extends Traffic {
+  public Map<String, Long> failedBy = new TreeMap<>();
+  public long distinctInputs;
+  public long distinctAnswered;
+
+  /** Over answered requests, as are {@link #outputTokens} and {@link #bill}. */
+  public long inputTokens;
+
+  public long outputTokens;
+  public double bill;
+  public long abandonedInputTokens;
+
+  /** The most arrivals, refused or not, in any sliding second. */
+  public long maxWindow;
+
+  public long maxMinute;
+
+  /** The most prompt tokens plus output caps in any sliding minute. */
+  public long maxMinuteTokens;
+
+  /** Whole seconds from the first arrival. */
+  public List<Long> arrivalsPerSecond = new ArrayList<>();
+
+  public long arrivalsHttp2;
+  public double now;
+
+  /** Traffic whose inputs contain [tag:NAME]. */
+  public Map<String, Traffic> tags = new TreeMap<>();
+
+  public Traffic tag(String name) {
+    return tags.getOrDefault(name, new Traffic());
+  }
+}
