@@ -1,9 +1,7 @@
 package dev.lanternfish.plan;
 
-import com.google.common.collect.ImmutableList;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +13,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param guard null if every row needs the call
  */
-public record Ask(CallSite site, @Nullable Expr guard, List<Expr> arguments) {
-  /** The types of a row after these asks have added their columns. */
-  static List<SqlType> extend(List<SqlType> types, List<Ask> asks) {
-    ImmutableList.Builder<SqlType> extended = ImmutableList.<SqlType>builder().addAll(types);
-    asks.forEach(ask -> extended.add(ask.site().function().resultType(), SqlType.TEXT));
-    return extended.build();
-  }
-}
+public record Ask(CallSite site, @Nullable Expr guard, List<Expr> arguments) {}

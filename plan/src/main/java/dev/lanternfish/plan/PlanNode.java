@@ -18,7 +18,6 @@ public sealed interface PlanNode
         Join,
         Limit,
         ModelCall,
-        ModelFilter,
         Project,
         RemoteSource,
         Scan,
