@@ -1,0 +1,69 @@
+package dev.lanternfish.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.net.Peer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Which worker owns each shard of one gateway's requests.
+ *
+ * <p>A shard goes to the owner whose name scores highest for it. So an owner that leaves or joins
+ * moves no shards but its own, and one that restarts gets back the shards that its disk knows.
+ * Nodes may briefly hold different deals: an owner serves whatever it is asked while it has
+ * permits.
+ */
+public final class Deal {
+  public static final int SHARDS = 1024;
+
+  private final List<Peer> owners;
+  private final Peer[] byShard = new Peer[SHARDS];
+  private final Multiset<Peer> shardCounts;
+
+  public Deal(List<Peer> owners) {
+    checkArgument(!owners.isEmpty(), "a deal needs an owner");
+    this.owners = List.copyOf(owners);
+    long[] best = new long[SHARDS];
+    Arrays.fill(best, Long.MIN_VALUE);
+    for (Peer owner : owners) {
+      var scores = new SplittableRandom(hash(owner.name()));
+      for (int shard = 0; shard < SHARDS; shard++) {
+        long score = scores.nextLong();
+        if (score >= best[shard]) {
+          best[shard] = score;
+          byShard[shard] = owner;
+        }
+      }
+    }
+    shardCounts = HashMultiset.create(Arrays.asList(byShard));
+  }
+
+  /** The shard of a request, from any 64 well-mixed bits of its key. */
+  public static int shardOf(long keyBits) {
+    return (int) (keyBits & (SHARDS - 1));
+  }
+
+  /** The same on every node and in every release. */
+  public static long hash(String name) {
+    return Hashing.farmHashFingerprint64().hashString(name, UTF_8).asLong();
+  }
+
+  public Peer owner(int shard) {
+    return byShard[shard];
+  }
+
+  public List<Peer> owners() {
+    return owners;
+  }
+
+  /** How many shards the peer owns. Its share of the quota is in proportion. */
+  public int shardCount(Peer peer) {
+    return shardCounts.count(peer);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.lanternfish.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The live nodes and the deals, as this node last heard from the keeper. A killed node is dropped
+ * in about a second and a silent one in about four; if it is heard again, it comes back as the same
+ * peer. Links to a dropped node are closed. No method blocks.
+ */
+public interface Membership {
+  Member self();
+
+  /** All live nodes, by name. No two share a name. */
+  List<Member> members();
+
+  /** The gateway's deal. Empty until the keeper has seen the gateway, and while no worker is up. */
+  Optional<Deal> deal(String gateway);
+
+  /** The name of the coordinator that was last heard as keeper. */
+  Optional<String> keeper();
+
+  /** Each member's load by name, fetched from the keeper. Empty if the keeper does not answer. */
+  CompletableFuture<Map<String, Load>> loads();
+
+  /**
+   * Calls the listener after each change of members or deals, for the node's lifetime. It runs on
+   * the control thread, so it only hands over.
+   */
+  void onChange(Consumer<Membership> listener);
+
+  default Optional<Member> member(String name) {
+    return members().stream().filter(member -> member.name().equals(name)).findAny();
+  }
+
+  default List<Member> activeWorkers() {
+    return members().stream().filter(Member::isActiveWorker).toList();
+  }
+}

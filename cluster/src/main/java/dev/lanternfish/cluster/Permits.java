@@ -1,0 +1,58 @@
+package dev.lanternfish.cluster;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's share of one gateway's quota. Every request, retries and hedges included, needs a
+ * permit. Pacing, all four limits and the back-off after 429s are applied here. Any thread may call
+ * any method, and none blocks.
+ */
+public interface Permits {
+  /**
+   * The longest that a written request may stay on its way. The quota relies on it, so connections
+   * to a gateway set it as TCP_USER_TIMEOUT, along with SO_LINGER=0.
+   */
+  Duration DELIVERY_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * A permit for one request, or null if none may be sent yet. Ask only once a connection is ready,
+   * and write the request straight away.
+   *
+   * @param tokens the most that the gateway can count against tokens_per_minute for the request
+   */
+  @Nullable Permit tryAcquire(long tokens);
+
+  /** When to try again after a null: between 1 and 20 ms. Waking late by a few ms loses nothing. */
+  long nanosUntilRetry(long tokens);
+
+  /** The most tokens that one request can have. A heavier one would never get a permit. */
+  long heaviestRequest();
+
+  /**
+   * Says whether this node can reach the gateway. One that cannot is dealt out until it says
+   * otherwise, so it must probe by connecting. If no worker can, all stay in.
+   */
+  void setReachable(boolean reachable);
+
+  /** The right to send one request. Each method may be called more than once. */
+  interface Permit {
+    /** Whether the lease still runs. Check it last thing before the write. */
+    boolean isValid();
+
+    /**
+     * The request is known to have reached the gateway's host. The permit cools from now, so each
+     * millisecond of delay in saying so costs 0.1% of requests_per_second.
+     */
+    void delivered();
+
+    /** The gateway answered with a rate-limit 429. Implies {@link #finished}. */
+    void refused();
+
+    /**
+     * The request was answered, was never written, or can no longer arrive because its connection
+     * is closed. Every permit must end with this. Implies {@link #delivered}.
+     */
+    void finished();
+  }
+}
