@@ -1,25 +1,24 @@
 package dev.lanternfish.sql;
 
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.apache.calcite.rel.RelNode;
 
 /** A data statement with every name and type resolved. */
 public sealed interface BoundStatement {
   /**
    * A query, or the query of CREATE TABLE AS.
    *
-   * @param rel ordered only if it is a Sort, or Projects over a Sort
    * @param relations the tables and views that the query itself names
    */
-  record Rows(RelNode rel, List<Column> columns, Set<QualifiedName> relations)
+  record Rows(Query query, List<Column> columns, Set<QualifiedName> relations)
       implements BoundStatement {}
 
   /** New rows for a table. They have all its columns, in order and in its types. */
-  record Append(Relation.Table table, RelNode rel) implements BoundStatement {}
+  record Append(Relation.Table table, Query query) implements BoundStatement {}
 
   /**
    * UPDATE, DELETE or MERGE, as two queries on one snapshot. The commit removes the files that the
@@ -30,6 +29,6 @@ public sealed interface BoundStatement {
    *     row count; with no rows there is nothing to do.
    * @param contents from those files, the rows that replace them, shaped as for {@link Append}
    */
-  record Rewrite(Relation.Table table, RelNode changes, Function<List<String>, RelNode> contents)
+  record Rewrite(Relation.Table table, Query changes, Function<List<String>, Query> contents)
       implements BoundStatement {}
 }
