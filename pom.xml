@@ -19,6 +19,7 @@
     <module>store</module>
     <module>tables</module>
     <module>net</module>
+    <module>fake-model</module>
     <module>cluster</module>
     <module>gateway</module>
     <module>calls</module>
@@ -26,7 +27,6 @@
     <module>pgwire</module>
     <module>engine</module>
     <module>server</module>
-    <module>fake-model</module>
     <module>cli</module>
     <module>bench</module>
     <module>acceptance</module>
