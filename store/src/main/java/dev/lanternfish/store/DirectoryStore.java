@@ -1,0 +1,324 @@
+package dev.lanternfish.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.SqlState;
+import java.io.EOFException;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store in a directory. An object is written under a temporary name, synced, and then renamed or
+ * hard-linked into place; a link fails if the name exists, which makes it a put-if-absent.
+ *
+ * <p>No FileChannel is used, since an interrupt would close it halfway through a commit.
+ */
+public final class DirectoryStore implements ObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
+  private static final String UNFINISHED = ".unfinished-";
+
+  private final Path root;
+  private final Cache<Path, Boolean> durableDirectories =
+      CacheBuilder.newBuilder().maximumSize(10_000).build();
+
+  /** Touches nothing: directories are made as objects need them. */
+  public DirectoryStore(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  @Override
+  public String uri(String key) {
+    return "file://" + root.resolve(key) + (key.endsWith("/") ? "/" : "");
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    Path path = path(key);
+    if (stat(key).isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      byte[] content = Files.readAllBytes(path);
+      // The writer may not have synced the name yet, and what was read must not vanish.
+      sync(parent(path));
+      return Optional.of(content);
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw failure("read", path, e);
+    }
+  }
+
+  @Override
+  public Optional<Listed> stat(String key) {
+    Path path = path(key);
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      return attributes.isRegularFile() ? Optional.of(listed(path, attributes)) : Optional.empty();
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw failure("read", path, e);
+    }
+  }
+
+  @Override
+  public void put(String key, byte[] content) {
+    try (Upload upload = create(key)) {
+      upload.write(content, 0, content.length);
+      upload.finish();
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    try (FileUpload upload = new FileUpload(path(key))) {
+      upload.write(content, 0, content.length);
+      return upload.publish((temporary, target) -> Files.createLink(target, temporary));
+    }
+  }
+
+  @Override
+  public List<Listed> list(String prefix) {
+    return walk(prefix).stream().filter(object -> !object.key().contains(UNFINISHED)).toList();
+  }
+
+  @Override
+  public void discardUploads(String prefix, Predicate<String> keys) {
+    for (Listed object : walk(prefix)) {
+      int suffix = object.key().lastIndexOf(UNFINISHED);
+      if (suffix >= 0 && keys.test(object.key().substring(0, suffix))) {
+        delete(object.key());
+      }
+    }
+  }
+
+  private List<Listed> walk(String prefix) {
+    Path directory = path(prefix.substring(0, prefix.lastIndexOf('/') + 1));
+    List<Listed> found = new ArrayList<>();
+    try {
+      Files.walkFileTree(
+          directory,
+          Set.of(FileVisitOption.FOLLOW_LINKS),
+          Integer.MAX_VALUE,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+              return path.equals(directory) || key(path).startsWith(prefix)
+                  ? FileVisitResult.CONTINUE
+                  : FileVisitResult.SKIP_SUBTREE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+              if (attributes.isRegularFile() && key(path).startsWith(prefix)) {
+                found.add(listed(path, attributes));
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
+              if (e instanceof NoSuchFileException) {
+                return FileVisitResult.CONTINUE;
+              }
+              throw e;
+            }
+          });
+    } catch (IOException e) {
+      throw failure("list", directory, e);
+    }
+    found.sort(Comparator.comparing(Listed::key));
+    return found;
+  }
+
+  @Override
+  public void delete(String key) {
+    try {
+      Files.deleteIfExists(path(key));
+    } catch (IOException e) {
+      throw failure("delete", path(key), e);
+    }
+  }
+
+  @Override
+  public Reader open(String key) {
+    Path path = path(key);
+    try {
+      return new FileReader(path, new RandomAccessFile(path.toFile(), "r"));
+    } catch (IOException e) {
+      throw Files.notExists(path)
+          ? StoreException.missing(path.toString())
+          : failure("read", path, e);
+    }
+  }
+
+  @Override
+  public Upload create(String key) {
+    return new FileUpload(path(key));
+  }
+
+  private Path path(String key) {
+    Path path = root.resolve(key).normalize();
+    if (!path.startsWith(root)) {
+      throw new IllegalArgumentException("key outside the store: " + key);
+    }
+    return path;
+  }
+
+  private String key(Path path) {
+    return root.relativize(path).toString().replace(File.separatorChar, '/');
+  }
+
+  private Listed listed(Path path, BasicFileAttributes attributes) {
+    return new Listed(key(path), attributes.size(), attributes.lastModifiedTime().toInstant());
+  }
+
+  private static Path parent(Path path) {
+    return requireNonNull(path.getParent());
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (var channel = AsynchronousFileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  static StoreException failure(String verb, Path path, IOException cause) {
+    String reason =
+        cause instanceof AccessDeniedException
+            ? "permission denied"
+            : String.valueOf(cause.getMessage());
+    if (reason.contains("No space left") || reason.contains("quota exceeded")) {
+      return StoreException.full(path.toString(), cause);
+    }
+    return StoreException.refused(
+        SqlState.IO_ERROR, "could not " + verb + " \"" + path + "\": " + reason, cause);
+  }
+
+  private record FileReader(Path path, RandomAccessFile file) implements Reader {
+    @Override
+    public synchronized void readFully(long position, byte[] buffer, int offset, int length) {
+      try {
+        file.seek(position);
+        file.readFully(buffer, offset, length);
+      } catch (EOFException e) {
+        throw failure("read", path, new IOException("the file is shorter than expected", e));
+      } catch (IOException e) {
+        throw failure("read", path, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        file.close();
+      } catch (IOException e) {
+        throw failure("close", path, e);
+      }
+    }
+  }
+
+  private interface Naming {
+    void apply(Path temporary, Path target) throws IOException;
+  }
+
+  private final class FileUpload extends Upload {
+    private final Path target;
+    private final Path temporary;
+    private final FileOutputStream out;
+
+    FileUpload(Path target) {
+      this.target = target;
+      temporary = Path.of(target + UNFINISHED + UUID.randomUUID());
+      try {
+        createDurably(parent(target));
+        out = new FileOutputStream(temporary.toFile());
+      } catch (IOException e) {
+        throw failure("write", target, e);
+      }
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      try {
+        out.write(bytes, offset, length);
+      } catch (IOException e) {
+        throw failure("write", target, e);
+      }
+    }
+
+    @Override
+    public void finish() {
+      publish((from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    boolean publish(Naming naming) {
+      boolean named = true;
+      try {
+        out.getFD().sync();
+        naming.apply(temporary, target);
+      } catch (FileAlreadyExistsException e) {
+        named = false;
+      } catch (IOException e) {
+        throw failure("write", target, e);
+      }
+      try {
+        sync(parent(target));
+      } catch (IOException e) {
+        throw StoreException.unclear("could not sync \"" + target + "\": " + e.getMessage(), e);
+      }
+      return named;
+    }
+
+    /** Never throws, since the object may be in place already. */
+    @Override
+    public void close() {
+      try (out) {
+        Files.deleteIfExists(temporary);
+      } catch (IOException e) {
+        LOG.warn("Could not remove {}", temporary, e);
+      }
+    }
+  }
+
+  /** Syncs a directory's own name even if another process made it, which may have died since. */
+  private void createDurably(Path directory) throws IOException {
+    if (durableDirectories.getIfPresent(directory) != null && Files.isDirectory(directory)) {
+      return;
+    }
+    if (directory.getParent() != null
+        && (!Files.isDirectory(directory)
+            || (directory.startsWith(root) && !directory.equals(root)))) {
+      createDurably(parent(directory));
+      Files.createDirectories(directory);
+      sync(parent(directory));
+    }
+    durableDirectories.put(directory, true);
+  }
+}

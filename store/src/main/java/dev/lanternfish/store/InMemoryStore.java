@@ -1,0 +1,103 @@
+package dev.lanternfish.store;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** A store for tests and simulations. Subclasses override methods to inject faults. */
+public class InMemoryStore implements ObjectStore {
+  private record Stored(byte[] content, Instant modified) {
+    Listed listed(String key) {
+      return new Listed(key, content.length, modified);
+    }
+  }
+
+  private final ConcurrentNavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
+  private final InstantSource clock;
+
+  public InMemoryStore() {
+    this(InstantSource.system());
+  }
+
+  public InMemoryStore(InstantSource clock) {
+    this.clock = clock;
+  }
+
+  @Override
+  public String uri(String key) {
+    return "memory:///" + key;
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    return Optional.ofNullable(objects.get(key)).map(stored -> stored.content().clone());
+  }
+
+  @Override
+  public Optional<Listed> stat(String key) {
+    return Optional.ofNullable(objects.get(key)).map(stored -> stored.listed(key));
+  }
+
+  @Override
+  public void put(String key, byte[] content) {
+    objects.put(key, new Stored(content.clone(), clock.instant()));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    return objects.putIfAbsent(key, new Stored(content.clone(), clock.instant())) == null;
+  }
+
+  @Override
+  public List<Listed> list(String prefix) {
+    return objects.tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        .map(entry -> entry.getValue().listed(entry.getKey()))
+        .toList();
+  }
+
+  @Override
+  public void delete(String key) {
+    objects.remove(key);
+  }
+
+  @Override
+  public Reader open(String key) {
+    Stored stored = objects.get(key);
+    if (stored == null) {
+      throw StoreException.missing(uri(key));
+    }
+    return new Reader() {
+      @Override
+      public void readFully(long position, byte[] buffer, int offset, int length) {
+        System.arraycopy(stored.content(), Math.toIntExact(position), buffer, offset, length);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Upload create(String key) {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    return new Upload() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        content.write(bytes, offset, length);
+      }
+
+      @Override
+      public void finish() {
+        put(key, content.toByteArray());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,246 @@
+package dev.lanternfish.store;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.ByteStreams;
+import dev.lanternfish.core.SqlState;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
+public final class S3Store implements ObjectStore {
+  private static final int ATTEMPTS = 6;
+  private static final int CONNECTIONS = 128;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int INSUFFICIENT_STORAGE = 507;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  /** Takes a prefix that is empty or ends with a slash. Makes no request. */
+  public S3Store(String bucket, String prefix, S3Settings settings) {
+    this.bucket = bucket;
+    this.prefix = prefix;
+    this.client = client(settings);
+  }
+
+  static S3Client client(S3Settings settings) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .credentialsProvider(StaticCredentialsProvider.create(settings.credentials()))
+            .region(Region.of(settings.region()))
+            .defaultsMode(DefaultsMode.STANDARD)
+            // Many S3-compatible stores reject the SDK's trailing checksums.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(CONNECTIONS)
+                    .connectionTimeout(Duration.ofSeconds(3))
+                    .socketTimeout(Duration.ofSeconds(15))
+                    .expectContinueEnabled(false)
+                    .proxyConfiguration(
+                        ProxyConfiguration.builder()
+                            .useEnvironmentVariableValues(false)
+                            .useSystemPropertyValues(false)
+                            .build()))
+            .overrideConfiguration(
+                options ->
+                    options
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .apiCallAttemptTimeout(Duration.ofSeconds(60))
+                        .retryStrategy(
+                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(ATTEMPTS)
+                                .circuitBreakerEnabled(false)
+                                .build()));
+    URI endpoint = settings.endpoint();
+    return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
+        .build();
+  }
+
+  @Override
+  public String uri(String key) {
+    return "s3://" + bucket + "/" + prefix + key;
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    return ifPresent(
+        key,
+        () ->
+            client
+                .getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public Optional<Listed> stat(String key) {
+    return ifPresent(key, () -> client.headObject(head -> head.bucket(bucket).key(prefix + key)))
+        .map(head -> new Listed(key, head.contentLength(), head.lastModified()));
+  }
+
+  @Override
+  public void put(String key, byte[] content) {
+    request(
+        "write",
+        uri(key),
+        () ->
+            client.putObject(
+                put -> put.bucket(bucket).key(prefix + key), RequestBody.fromBytes(content)));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    try {
+      client.putObject(
+          put -> put.bucket(bucket).key(prefix + key).ifNoneMatch("*"),
+          RequestBody.fromBytes(content));
+      return true;
+    } catch (SdkException e) {
+      if (e instanceof S3Exception reply && reply.statusCode() == PRECONDITION_FAILED) {
+        return false;
+      }
+      throw failure("write", uri(key), e);
+    }
+  }
+
+  @Override
+  public List<Listed> list(String keyPrefix) {
+    return request(
+        "list",
+        uri(keyPrefix),
+        () ->
+            client
+                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
+                .contents()
+                .stream()
+                .map(found -> new Listed(relative(found.key()), found.size(), found.lastModified()))
+                .toList());
+  }
+
+  @Override
+  public void delete(String key) {
+    request(
+        "delete", uri(key), () -> client.deleteObject(it -> it.bucket(bucket).key(prefix + key)));
+  }
+
+  @Override
+  public Reader open(String key) {
+    return new Reader() {
+      @Override
+      public void readFully(long position, byte[] buffer, int offset, int length) {
+        if (length > 0
+            && ifPresent(key, () -> readRange(key, position, buffer, offset, length)).isEmpty()) {
+          throw StoreException.missing(uri(key));
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private int readRange(String key, long position, byte[] buffer, int offset, int length) {
+    String range = "bytes=" + position + "-" + (position + length - 1);
+    return client.getObject(
+        get -> get.bucket(bucket).key(prefix + key).range(range),
+        (_, body) -> {
+          try {
+            ByteStreams.readFully(body, buffer, offset, length);
+            return length;
+          } catch (IOException e) {
+            throw RetryableException.create("the reply was cut short", e);
+          }
+        });
+  }
+
+  @Override
+  public Upload create(String key) {
+    return new S3Upload(client, bucket, prefix + key);
+  }
+
+  @Override
+  public void discardUploads(String keyPrefix, Predicate<String> keys) {
+    // MinIO takes the prefix of this listing for a whole key, so the filtering is done here.
+    List<MultipartUpload> uploads =
+        request(
+            "list",
+            uri(keyPrefix),
+            () ->
+                client.listMultipartUploadsPaginator(list -> list.bucket(bucket)).uploads().stream()
+                    .toList());
+    for (MultipartUpload upload : uploads) {
+      if (upload.key().startsWith(prefix + keyPrefix) && keys.test(relative(upload.key()))) {
+        S3Upload.abort(client, bucket, upload.key(), upload.uploadId());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private String relative(String fullKey) {
+    return fullKey.substring(prefix.length());
+  }
+
+  private <T> Optional<T> ifPresent(String key, Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (NoSuchKeyException e) {
+      return Optional.empty();
+    } catch (SdkException e) {
+      throw failure("read", uri(key), e);
+    }
+  }
+
+  static <T> T request(String verb, String uri, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw failure(verb, uri, e);
+    }
+  }
+
+  private static StoreException failure(String verb, String uri, SdkException cause) {
+    String action = "could not " + verb + " \"" + uri + "\": ";
+    if (!(cause instanceof S3Exception reply)) {
+      return StoreException.unclear(action + Throwables.getRootCause(cause).getMessage(), cause);
+    }
+    int status = reply.statusCode();
+    String message = action + "S3 answered " + status + " " + reply.awsErrorDetails().errorCode();
+    // A refusal speaks for its own attempt only: an earlier one may have landed.
+    boolean onlyAttempt = reply.numAttempts() == null || reply.numAttempts() <= 1;
+    if (status == INSUFFICIENT_STORAGE && onlyAttempt) {
+      return StoreException.full(uri, cause);
+    }
+    return onlyAttempt && List.of(301, 400, 401, 403, 404, 405, 501).contains(status)
+        ? StoreException.refused(SqlState.IO_ERROR, message, cause)
+        : StoreException.unclear(message, cause);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.lanternfish.store;
+
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/** Holds one part in memory. An object that fits in one part is sent as a single PUT. */
+final class S3Upload extends ObjectStore.Upload {
+  private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
+  private static final int PART_BYTES = 5 << 20;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String key;
+  private final List<CompletedPart> parts = new ArrayList<>();
+  private byte[] part = new byte[0];
+  private int filled;
+  private @Nullable String uploadId;
+
+  S3Upload(S3Client client, String bucket, String key) {
+    this.client = client;
+    this.bucket = bucket;
+    this.key = key;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    for (int done = 0; done < length; ) {
+      if (filled == PART_BYTES) {
+        sendPart();
+      }
+      int count = Math.min(length - done, PART_BYTES - filled);
+      if (filled + count > part.length) {
+        part = Arrays.copyOf(part, Math.min(PART_BYTES, 2 * (filled + count)));
+      }
+      System.arraycopy(bytes, offset + done, part, filled, count);
+      filled += count;
+      done += count;
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (uploadId == null) {
+      request(() -> client.putObject(put -> put.bucket(bucket).key(key), body()));
+      return;
+    }
+    sendPart();
+    request(
+        () ->
+            client.completeMultipartUpload(
+                complete ->
+                    complete
+                        .bucket(bucket)
+                        .key(key)
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
+    uploadId = null;
+  }
+
+  @Override
+  public void close() {
+    if (uploadId != null) {
+      abort(client, bucket, key, uploadId);
+      uploadId = null;
+    }
+  }
+
+  static void abort(S3Client client, String bucket, String key, String uploadId) {
+    try {
+      client.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(uploadId));
+    } catch (SdkException e) {
+      LOG.warn("Could not abort the upload of {}; the next collection will", key, e);
+    }
+  }
+
+  private void sendPart() {
+    if (uploadId == null) {
+      uploadId =
+          request(() -> client.createMultipartUpload(start -> start.bucket(bucket).key(key)))
+              .uploadId();
+    }
+    int number = parts.size() + 1;
+    String tag =
+        request(
+                () ->
+                    client.uploadPart(
+                        send -> send.bucket(bucket).key(key).uploadId(uploadId).partNumber(number),
+                        body()))
+            .eTag();
+    parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+    filled = 0;
+  }
+
+  private RequestBody body() {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(part, 0, filled), filled, "application/octet-stream");
+  }
+
+  private <T> T request(Supplier<T> request) {
+    return S3Store.request("write", "s3://" + bucket + "/" + key, request);
+  }
+}

@@ -1,0 +1,267 @@
+package dev.lanternfish.store.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.CatalogLog.Entry;
+import io.micrometer.core.instrument.Metrics;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A map from key to JSON that any number of processes share through a store. A commit is a
+ * put-if-absent of the log's next number, so commits are serial, atomic and durable.
+ *
+ * <p>Thread-safe, and it starts no thread: one committing thread writes a single entry for all who
+ * are waiting.
+ */
+public final class Catalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+  static final int CHECKPOINT_INTERVAL = 100;
+  private static final int MAX_BATCH = 64;
+
+  private final CatalogLog log;
+  private final Sleeper sleeper;
+  private final AtomicReference<CatalogSnapshot> newest;
+  private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
+  private final ReentrantLock writing = new ReentrantLock();
+
+  /** The number of the last entry that this process sent and never learned the fate of. */
+  private volatile long undecided;
+
+  /** Reads the newest checkpoint. An empty store is an empty catalog. */
+  public Catalog(ObjectStore store, Sleeper sleeper) {
+    this.log = new CatalogLog(store);
+    this.sleeper = sleeper;
+    this.newest = new AtomicReference<>(log.newestCheckpoint());
+  }
+
+  public Catalog(ObjectStore store) {
+    this(store, Sleeper.SYSTEM);
+  }
+
+  /** The catalog with every commit acknowledged so far, by any process. Costs one read or more. */
+  public CatalogSnapshot snapshot() {
+    CatalogSnapshot current = cached();
+    while (true) {
+      long number = current.version() + 1;
+      Optional<Entry> next = log.read(number);
+      if (next.isPresent()) {
+        current = advance(next.get().applyTo(current));
+      } else if (number == undecided) {
+        // Our lost entry could still land after this read had missed it. Take its number first.
+        current = advance(decide(number, Entry.of(current, Change.NONE)).applyTo(current));
+      } else {
+        return current;
+      }
+    }
+  }
+
+  /** The newest version that this process has seen, without asking the store. */
+  public CatalogSnapshot cached() {
+    return requireNonNull(newest.get());
+  }
+
+  /** The catalog as it stood at an earlier version. Costs a read for each commit since. */
+  public CatalogSnapshot snapshotAt(long version) {
+    CatalogSnapshot current = snapshot();
+    while (current.version() > version) {
+      current = before(current);
+    }
+    return current;
+  }
+
+  /** The version before this one. */
+  public CatalogSnapshot before(CatalogSnapshot snapshot) {
+    return log.read(snapshot.version())
+        .orElseThrow(() -> unreadable(snapshot.version()))
+        .undoFrom(snapshot);
+  }
+
+  /**
+   * Commits the change that a function makes of the newest catalog, with no other commit between.
+   * The function checks its conditions and throws, or returns {@link Change#NONE}, if they fail. It
+   * runs again whenever another process commits first, maybe on another thread, and must not
+   * commit.
+   *
+   * @return the catalog right after the commit
+   * @throws SqlException 08007 if the store did not say in time whether the change was committed;
+   *     after any other exception it was not, and never will be
+   */
+  public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
+    Request request = new Request(update, new Patience(sleeper));
+    waiting.add(request);
+    writing.lock();
+    try {
+      while (!request.done) {
+        commitBatch(
+            Stream.generate(waiting::poll)
+                .limit(MAX_BATCH)
+                .takeWhile(next -> next != null)
+                .toList());
+      }
+    } finally {
+      writing.unlock();
+    }
+    return request.outcome();
+  }
+
+  private void commitBatch(List<Request> batch) {
+    try {
+      CatalogSnapshot result = commitUntilWon(batch);
+      batch.forEach(request -> request.result = result);
+    } catch (RuntimeException e) {
+      batch.forEach(request -> request.failure = e);
+    } finally {
+      batch.forEach(request -> request.done = true);
+    }
+  }
+
+  private CatalogSnapshot commitUntilWon(List<Request> batch) {
+    Patience patience = batch.getFirst().patience;
+    while (true) {
+      CatalogSnapshot base = snapshot(patience);
+      Change combined = Change.NONE;
+      for (Request request : batch) {
+        combined = combined.and(request.propose(base.with(combined)));
+      }
+      if (combined.isEmpty()) {
+        return base;
+      }
+      Entry entry = Entry.of(base, combined);
+      Entry winner = decide(base.version() + 1, entry);
+      CatalogSnapshot result = winner.applyTo(base);
+      advance(result);
+      if (winner.id().equals(entry.id())) {
+        Metrics.counter("lanternfish.catalog.entries").increment();
+        checkpointIfDue(result);
+        return result;
+      }
+      Metrics.counter("lanternfish.catalog.lost.races").increment();
+      if (patience.isSpent()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not commit within "
+                + Patience.LIMIT.toSeconds()
+                + " s: other commits kept coming first");
+      }
+    }
+  }
+
+  private CatalogSnapshot snapshot(Patience patience) {
+    while (true) {
+      try {
+        return snapshot();
+      } catch (StoreException e) {
+        if (!e.isUnclear() || patience.isSpent()) {
+          throw e;
+        }
+        patience.pause();
+      }
+    }
+  }
+
+  /**
+   * Returns the entry that holds a number, ours or another's. A lost reply leaves the put in doubt,
+   * and a missing key proves nothing while it may still land, so the same bytes are sent again.
+   */
+  private Entry decide(long number, Entry entry) {
+    Patience patience = new Patience(sleeper);
+    boolean inDoubt = false;
+    while (true) {
+      SqlException failure;
+      try {
+        if (log.putIfAbsent(number, entry)) {
+          return entry;
+        }
+        inDoubt = true;
+        return log.read(number).orElseThrow(() -> unreadable(number));
+      } catch (RuntimeException e) {
+        inDoubt |= !(e instanceof StoreException refusal) || refusal.isUnclear();
+        failure = SqlException.from(e);
+      }
+      // An empty entry is nobody's commit, so nobody is told that its outcome is unknown.
+      if (!inDoubt || entry.writes().isEmpty()) {
+        throw failure;
+      }
+      if (patience.isSpent()) {
+        undecided = number;
+        throw new SqlException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "the commit may or may not have happened: " + failure.getMessage(),
+            failure);
+      }
+      patience.pause();
+    }
+  }
+
+  private CatalogSnapshot advance(CatalogSnapshot seen) {
+    return newest.accumulateAndGet(seen, (a, b) -> a.version() >= b.version() ? a : b);
+  }
+
+  private void checkpointIfDue(CatalogSnapshot snapshot) {
+    if (snapshot.version() % CHECKPOINT_INTERVAL == 0) {
+      try {
+        log.checkpoint(snapshot);
+      } catch (RuntimeException e) {
+        LOG.warn("Could not write catalog checkpoint {}", snapshot.version(), e);
+      }
+    }
+  }
+
+  private static StoreException unreadable(long number) {
+    return StoreException.unclear("the store does not return catalog entry " + number, null);
+  }
+
+  /** One caller's commit. Its fields are guarded by the writing lock. */
+  private static final class Request {
+    private final Function<CatalogSnapshot, Change> update;
+    private final Patience patience;
+    private boolean done;
+    private @Nullable CatalogSnapshot result;
+    private @Nullable RuntimeException refusal;
+    private @Nullable RuntimeException failure;
+
+    Request(Function<CatalogSnapshot, Change> update, Patience patience) {
+      this.update = update;
+      this.patience = patience;
+    }
+
+    /** A refusal stands only if this attempt wins, as it may rest on the batch's other changes. */
+    Change propose(CatalogSnapshot current) {
+      refusal = null;
+      try {
+        return update.apply(current);
+      } catch (RuntimeException e) {
+        refusal = e;
+        return Change.NONE;
+      }
+    }
+
+    CatalogSnapshot outcome() {
+      if (refusal != null) {
+        throw refusal;
+      }
+      if (result != null) {
+        return result;
+      }
+      throw failure != null
+          ? failure
+          : new SqlException(
+              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+              "the committing thread died; the commit may or may not have happened");
+    }
+  }
+}

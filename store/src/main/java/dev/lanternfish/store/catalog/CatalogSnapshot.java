@@ -1,0 +1,77 @@
+package dev.lanternfish.store.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.Json;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The catalog as it stood after one log entry. Immutable. */
+public final class CatalogSnapshot {
+  /** The version of a key that does not exist, and of the empty catalog. */
+  public static final long ABSENT = 0;
+
+  static final CatalogSnapshot EMPTY = new CatalogSnapshot(ABSENT, new TreeMap<>());
+
+  /** A value and the number of the log entry that wrote it. */
+  record Versioned(long version, JsonNode value) {}
+
+  private final long version;
+  private final SortedMap<String, Versioned> entries;
+
+  CatalogSnapshot(long version, SortedMap<String, Versioned> entries) {
+    this.version = version;
+    this.entries = entries;
+  }
+
+  /** The number of the last log entry included. */
+  public long version() {
+    return version;
+  }
+
+  /** The number of the log entry that last wrote the key, or {@link #ABSENT}. */
+  public long version(String key) {
+    Versioned found = entries.get(key);
+    return found == null ? ABSENT : found.version();
+  }
+
+  public boolean contains(String key) {
+    return entries.containsKey(key);
+  }
+
+  public <T> Optional<T> get(String key, Class<T> type) {
+    return Optional.ofNullable(entries.get(key))
+        .map(found -> Json.MAPPER.convertValue(found.value(), type));
+  }
+
+  /** The values whose keys start with the prefix, by the rest of the key. */
+  public <T> SortedMap<String, T> list(String prefix, Class<T> type) {
+    SortedMap<String, T> values = new TreeMap<>();
+    entries.tailMap(prefix).keySet().stream()
+        .takeWhile(key -> key.startsWith(prefix))
+        .forEach(key -> values.put(key.substring(prefix.length()), get(key, type).orElseThrow()));
+    return values;
+  }
+
+  /** How the catalog would look after a change: a transaction's view of its own writes. */
+  public CatalogSnapshot with(Change change) {
+    return change.isEmpty() ? this : new CatalogSnapshot(version, next(change).entries);
+  }
+
+  CatalogSnapshot next(Change change) {
+    SortedMap<String, Versioned> next = new TreeMap<>(entries);
+    change
+        .writes()
+        .forEach(
+            (key, value) ->
+                value.ifPresentOrElse(
+                    json -> next.put(key, new Versioned(version + 1, json)),
+                    () -> next.remove(key)));
+    return new CatalogSnapshot(version + 1, next);
+  }
+
+  SortedMap<String, Versioned> entries() {
+    return Collections.unmodifiableSortedMap(entries);
+  }
+}
