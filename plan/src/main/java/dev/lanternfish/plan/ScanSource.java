@@ -19,13 +19,13 @@ public sealed interface ScanSource {
   /**
    * Files outside any table.
    *
-   * @param paths with patterns already expanded, so that a replay reads the same files
+   * @param files with patterns already expanded, so that a replay reads the same files
    */
   record Files(
       String name,
       List<Column> columns,
       Format format,
-      List<String> paths,
+      List<File> files,
       Map<String, String> options)
       implements ScanSource {}
 
@@ -34,6 +34,8 @@ public sealed interface ScanSource {
    * finds them by {@code name}.
    */
   record Coordinator(String name, List<Column> columns) implements ScanSource {}
+
+  record File(String uri, long bytes) {}
 
   enum Format {
     PARQUET,
