@@ -1,0 +1,78 @@
+package dev.lanternfish.net;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.net.Handshake.Challenge;
+import dev.lanternfish.net.Handshake.Hello;
+import dev.lanternfish.net.Handshake.Outcome;
+import dev.lanternfish.net.Handshake.Response;
+import dev.lanternfish.net.Handshake.Verdict;
+import dev.lanternfish.net.Security.Side;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.security.MessageDigest;
+import javax.net.ssl.SSLException;
+
+/** The connecting end of a {@link Handshake}. */
+final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
+  private final Security security;
+  private final Connection connection;
+  private final byte[] hello;
+  private byte[] expectedProof = new byte[0];
+
+  ClientHandshake(Security security, Peer self, Connection connection) {
+    this.security = security;
+    this.connection = connection;
+    this.hello =
+        Json.write(
+            new Hello(self, connection.peer().incarnation(), connection.topic(), Security.nonce()));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    boolean tls = security.needsTls(channel);
+    int flags =
+        (tls ? Handshake.TLS_FLAG : 0)
+            | (connection.topic().equals(Topic.CONTROL) ? Handshake.CONTROL_FLAG : 0);
+    channel.writeAndFlush(channel.alloc().buffer().writeMedium(Handshake.MAGIC).writeByte(flags));
+    Handshake.limitTime(channel);
+    Handshake.expectFrames(channel, context.name());
+    if (tls) {
+      channel.pipeline().addFirst(security.tls(channel, Side.CLIENT));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws SSLException {
+    Channel channel = context.channel();
+    if (expectedProof.length == 0) {
+      byte[] nonce = Handshake.read(frame, Challenge.class).nonce();
+      expectedProof = security.proof(channel, Side.SERVER, nonce, hello);
+      var response = new Response(hello, security.proof(channel, Side.CLIENT, nonce, hello));
+      channel.writeAndFlush(Handshake.frame(channel, response));
+      return;
+    }
+    Verdict verdict = Handshake.read(frame, Verdict.class);
+    if (verdict.outcome() == Outcome.RESTARTED) {
+      connection.lose("it has restarted");
+    } else if (MessageDigest.isEqual(expectedProof, verdict.proof())) {
+      connection.open(context);
+    } else {
+      connection.fail(
+          new SqlException(
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+              "node %s has a different cluster secret: LANTERNFISH_SECRET must be the same on all"
+                      .formatted(connection.peer())
+                  + " nodes"));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    connection.lose("the handshake failed: " + Transport.reason(failure));
+  }
+}

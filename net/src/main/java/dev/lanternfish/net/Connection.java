@@ -1,0 +1,251 @@
+package dev.lanternfish.net;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A link over one TCP connection. Senders fill a queue, which the network thread drains. */
+final class Connection implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int HIGH_WATER_BYTES = 1 << 20;
+  private static final int LOW_WATER_BYTES = HIGH_WATER_BYTES / 2;
+
+  /** Smaller messages are copied together, which costs less than a write for each. */
+  private static final int COPY_BELOW_BYTES = 16 << 10;
+
+  private static final int BATCH_BYTES = 64 << 10;
+
+  /** After a cut, a new connection is quicker than TCP's ever slower retransmissions. */
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration DATA_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Peer peer;
+  private final Topic topic;
+  private final EventLoop thread;
+  private final Rpc.Receiver receiver;
+  private final Queue<ByteBuf> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final CompletableFuture<SqlException> closed = new CompletableFuture<>();
+  private CompletableFuture<Void> writable = CompletableFuture.completedFuture(null);
+  private volatile boolean closing;
+
+  // Used only on the network thread.
+  private @Nullable Channel channel;
+  private boolean open;
+
+  Connection(Peer peer, Topic topic, EventLoop thread, Rpc.Receiver receiver) {
+    this.peer = peer;
+    this.topic = topic;
+    this.thread = thread;
+    this.receiver = receiver;
+  }
+
+  Topic topic() {
+    return topic;
+  }
+
+  /** How long connecting may take, and how long sent bytes may go unacknowledged. */
+  Duration timeout() {
+    return topic.equals(Topic.CONTROL) ? CONTROL_TIMEOUT : DATA_TIMEOUT;
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Takes over the socket, before its handshake ends. */
+  void attach(Channel socket) {
+    channel = socket;
+    Transport.limitUnacknowledged(socket, timeout());
+    socket.closeFuture().addListener(_ -> lose("the connection was closed"));
+    if (closed.isDone()) {
+      socket.close();
+    }
+  }
+
+  /** Replaces the handshake's handler, and sends what has waited. */
+  void open(ChannelHandlerContext handshake) {
+    handshake.pipeline().replace(handshake.handler(), null, new Inbound());
+    Handshake.allowMessages(handshake.channel());
+    open = true;
+    drain();
+  }
+
+  void lose(String reason) {
+    fail(new PeerLostException(peer, reason));
+  }
+
+  void fail(SqlException reason) {
+    closing = true;
+    onThread(() -> finish(reason));
+  }
+
+  @Override
+  public Peer peer() {
+    return peer;
+  }
+
+  @Override
+  public ByteBufAllocator allocator() {
+    return ByteBufAllocator.DEFAULT;
+  }
+
+  @Override
+  public void send(ByteBuf message) {
+    int length = message.readableBytes();
+    if (length > MAX_MESSAGE_BYTES) {
+      message.release();
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of %d bytes between nodes exceeds the limit of %d"
+              .formatted(length, MAX_MESSAGE_BYTES));
+    }
+    unsentBytes.addAndGet(Integer.BYTES + length);
+    queue.add(message);
+    if (drainScheduled.compareAndSet(false, true)) {
+      onThread(this::drain);
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return unsentBytes.get() < HIGH_WATER_BYTES || closed.isDone();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Void> whenWritable() {
+    if (isWritable()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (writable.isDone()) {
+      writable = new CompletableFuture<>();
+    }
+    return writable.copy();
+  }
+
+  @Override
+  public CompletableFuture<SqlException> closed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    lose("this node closed the connection");
+  }
+
+  private void onThread(Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      closed.complete(new PeerLostException(peer, "this node is stopping"));
+      drain();
+    }
+  }
+
+  private void drain() {
+    drainScheduled.set(false);
+    if (closed.isDone()) {
+      for (ByteBuf message; (message = queue.poll()) != null; ) {
+        message.release();
+      }
+    } else if (open && channel != null) {
+      writeQueued(channel);
+    }
+  }
+
+  private void writeQueued(Channel socket) {
+    // Only what is queued now, so that a busy sender cannot keep this thread from its other links.
+    long budget = unsentBytes.get();
+    ByteBuf batch = null;
+    for (ByteBuf message; budget > 0 && (message = queue.poll()) != null; ) {
+      int length = message.readableBytes();
+      budget -= Integer.BYTES + length;
+      batch = (batch == null ? socket.alloc().ioBuffer(2048) : batch).writeInt(length);
+      if (length >= COPY_BELOW_BYTES) {
+        write(socket, batch);
+        write(socket, message);
+        batch = null;
+        continue;
+      }
+      batch.writeBytes(message);
+      message.release();
+      if (batch.readableBytes() >= BATCH_BYTES) {
+        write(socket, batch);
+        batch = null;
+      }
+    }
+    if (batch != null) {
+      write(socket, batch);
+    }
+    socket.flush();
+  }
+
+  private void write(Channel socket, ByteBuf bytes) {
+    int length = bytes.readableBytes();
+    socket
+        .write(bytes)
+        .addListener(
+            written -> {
+              if (!written.isSuccess()) {
+                lose(Transport.reason(written.cause()));
+              } else if (unsentBytes.addAndGet(-length) <= LOW_WATER_BYTES) {
+                wakeSenders();
+              }
+            });
+  }
+
+  private void wakeSenders() {
+    CompletableFuture<Void> waiting;
+    synchronized (this) {
+      waiting = writable;
+    }
+    waiting.complete(null);
+  }
+
+  private void finish(SqlException reason) {
+    if (!closed.complete(reason)) {
+      return;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    drain();
+    wakeSenders();
+    receiver.onClosed(this);
+  }
+
+  final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+      if (!closing) {
+        receiver.onMessage(Connection.this, message);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      if (!(failure instanceof IOException)) {
+        LOG.warn("Closing the {} link to {}", topic.name(), peer, failure);
+      }
+      lose(Transport.reason(failure));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.lanternfish.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Requests and responses over a link. A frame is a kind, an id, a method's name and JSON. */
+final class Requests implements Rpc.Receiver {
+  static final Topic TOPIC = new Topic("requests");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
+
+  private enum Kind {
+    REQUEST,
+    RESPONSE,
+    FAILURE
+  }
+
+  /** A SqlException on its way to the caller. */
+  private record Failure(SqlState state, String message) {}
+
+  private record Pending(Link link, CompletableFuture<byte[]> response) {}
+
+  private final Map<String, BiFunction<Peer, byte[], CompletableFuture<?>>> handlers =
+      new ConcurrentHashMap<>();
+  private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
+  private final ScheduledExecutorService timers;
+
+  Requests(ScheduledExecutorService timers) {
+    this.timers = timers;
+  }
+
+  <Q, R> void handle(
+      Method<Q, R> method, Executor executor, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
+    BiFunction<Peer, byte[], CompletableFuture<?>> decoding =
+        (from, json) ->
+            CompletableFuture.completedFuture(json)
+                .thenComposeAsync(
+                    _ -> handler.apply(from, Json.read(json, method.request())), executor);
+    if (handlers.putIfAbsent(method.name(), decoding) != null) {
+      throw new IllegalStateException("two handlers for " + method.name());
+    }
+  }
+
+  <Q, R> CompletableFuture<R> call(Link link, Method<Q, R> method, Q request) {
+    long id = lastId.incrementAndGet();
+    var response = new CompletableFuture<byte[]>();
+    pending.put(id, new Pending(link, response));
+    response.whenComplete((_, _) -> pending.remove(id));
+    try {
+      long millis = method.timeout().toMillis();
+      Runnable expire =
+          () ->
+              response.completeExceptionally(
+                  new PeerLostException(
+                      link.peer(), "no response to %s in %d ms".formatted(method.name(), millis)));
+      var timer = timers.schedule(expire, millis, TimeUnit.MILLISECONDS);
+      response.whenComplete((_, _) -> timer.cancel(false));
+      send(link, Kind.REQUEST, id, method.name(), Json.write(request));
+    } catch (RuntimeException e) {
+      response.completeExceptionally(e);
+    }
+    if (link.closed().isDone()) {
+      response.completeExceptionally(link.closed().join());
+    }
+    return response.thenApply(json -> Json.read(json, method.response()));
+  }
+
+  @Override
+  public void onMessage(Link link, ByteBuf message) {
+    Kind kind = Kind.values()[message.readByte()];
+    long id = message.readLong();
+    String method = message.readString(message.readUnsignedShort(), UTF_8);
+    byte[] json = ByteBufUtil.getBytes(message);
+    if (kind == Kind.REQUEST) {
+      answer(link, id, method, json);
+      return;
+    }
+    Pending call = pending.get(id);
+    if (call == null) {
+      return;
+    }
+    if (kind == Kind.RESPONSE) {
+      call.response().complete(json);
+    } else {
+      Failure failure = Json.read(json, Failure.class);
+      call.response().completeExceptionally(new SqlException(failure.state(), failure.message()));
+    }
+  }
+
+  @Override
+  public void onClosed(Link link) {
+    for (Pending call : pending.values()) {
+      if (call.link() == link) {
+        call.response().completeExceptionally(link.closed().join());
+      }
+    }
+  }
+
+  private void answer(Link link, long id, String method, byte[] json) {
+    handlers
+        .getOrDefault(method, (_, _) -> unknown(method))
+        .apply(link.peer(), json)
+        .thenAccept(result -> send(link, Kind.RESPONSE, id, method, Json.write(result)))
+        .exceptionally(
+            thrown -> {
+              SqlException error = SqlException.from(thrown);
+              if (error.state() == SqlState.INTERNAL_ERROR) {
+                LOG.error("{} from {} failed", method, link.peer(), error);
+              }
+              var failure = new Failure(error.state(), requireNonNullElse(error.getMessage(), ""));
+              send(link, Kind.FAILURE, id, method, Json.write(failure));
+              return null;
+            });
+  }
+
+  private static CompletableFuture<?> unknown(String method) {
+    return CompletableFuture.failedFuture(
+        new SqlException(SqlState.PROTOCOL_VIOLATION, "this node does not serve " + method));
+  }
+
+  private static void send(Link link, Kind kind, long id, String method, byte[] json) {
+    byte[] name = method.getBytes(UTF_8);
+    ByteBuf frame = link.allocator().buffer(16 + name.length + json.length);
+    frame.writeByte(kind.ordinal()).writeLong(id).writeShort(name.length);
+    link.send(frame.writeBytes(name).writeBytes(json));
+  }
+}
