@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A PostgreSQL type. Every type admits NULL.
  *
- * @param precision a numeric's digits or a string's length, else {@link #UNBOUNDED}
+ * @param precision a numeric's digits, a string's length or a time's digits of a second, else
+ *     {@link #UNBOUNDED}
  * @param scale a bounded numeric's digits after the point, else 0
  * @param element an array's element type, else null
  */
@@ -56,6 +57,11 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
   /** The element type of what must be an array. */
   public SqlType elementType() {
     return requireNonNull(element, "not an array");
+  }
+
+  /** This type without its length, precision or scale. */
+  public SqlType unbounded() {
+    return element == null ? of(kind) : arrayOf(element.unbounded());
   }
 
   public Layout layout() {

@@ -1,0 +1,10 @@
+package dev.lanternfish.expr;
+
+/** Where a function may stand in a query. */
+public enum FunctionKind {
+  SCALAR,
+  AGGREGATE,
+  /** Called WITHIN GROUP. Its last parameter is the sorted value. */
+  ORDERED_SET,
+  WINDOW
+}

@@ -1,0 +1,170 @@
+package dev.lanternfish.expr.eval;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Resolved;
+import dev.lanternfish.expr.function.RowFunction;
+import dev.lanternfish.expr.library.ArrayFunctions;
+import dev.lanternfish.expr.library.Builtins;
+import dev.lanternfish.expr.library.CastKernels;
+import dev.lanternfish.expr.library.Comparison;
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Vector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Turns expressions into nodes. Equal expressions share a node, and so are computed once for a
+ * batch.
+ */
+public final class Compiler {
+  private final StatementContext context;
+  private final boolean usesDictionaries;
+  private final Map<Expr, Node> shared = new HashMap<>();
+
+  public Compiler(StatementContext context) {
+    this(context, true);
+  }
+
+  private Compiler(StatementContext context, boolean usesDictionaries) {
+    this.context = context;
+    this.usesDictionaries = usesDictionaries;
+  }
+
+  public Node compile(Expr expr) {
+    Node known = shared.get(expr);
+    if (known != null) {
+      return known;
+    }
+    Node node = build(expr);
+    if (expr instanceof Expr.Constant || Functions.isVolatile(expr)) {
+      return node;
+    }
+    Node fast =
+        usesDictionaries && !(expr instanceof Expr.ColumnRef) ? overDictionary(expr, node) : node;
+    Node once = rows -> rows.once(fast);
+    shared.put(expr, once);
+    return once;
+  }
+
+  private Node overDictionary(Expr expr, Node node) {
+    Set<Expr.ColumnRef> columns = new HashSet<>();
+    collectColumns(expr, columns);
+    if (columns.size() != 1) {
+      return node;
+    }
+    return new DictionaryNode(
+        columns.iterator().next().index(),
+        node,
+        Suppliers.memoize(() -> new Compiler(context, false).compile(expr)));
+  }
+
+  private static void collectColumns(Expr expr, Set<Expr.ColumnRef> columns) {
+    if (expr instanceof Expr.ColumnRef column) {
+      columns.add(column);
+    }
+    expr.arguments().forEach(argument -> collectColumns(argument, columns));
+  }
+
+  private Node build(Expr expr) {
+    return switch (expr) {
+      case Expr.ColumnRef column -> rows -> Vector.of(column.type(), rows.column(column.index()));
+      case Expr.Constant constant -> {
+        ConstantVector vector = new ConstantVector(constant.type(), constant.value(), 1);
+        yield rows -> vector.resize(rows.size());
+      }
+      case Expr.Call call -> call(call);
+      case Expr.Special special -> special(special);
+    };
+  }
+
+  private Node call(Expr.Call call) {
+    Resolved resolved =
+        Builtins.LIBRARY.resolve(call.function(), Functions.types(call.arguments()));
+    Signature signature = resolved.signature();
+    List<Node> arguments = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      arguments.add(
+          compile(
+              Casts.coerce(
+                  argument, signature.parameters().get(arguments.size()), CastContext.IMPLICIT)));
+    }
+    return new CallNode(
+        requireNonNull(resolved.kernel(), "not a scalar function"),
+        signature.strict(),
+        arguments,
+        call.type(),
+        context);
+  }
+
+  private Node special(Expr.Special special) {
+    List<Expr> operands = special.arguments();
+    SqlType type = special.type();
+    return switch (special.form()) {
+      case AND -> new LogicNode(0, compileAll(operands));
+      case OR -> new LogicNode(1, compileAll(operands));
+      case NOT -> kernel(Predicates::not, false, special);
+      case IS_NULL -> kernel(Predicates::isNull, false, special);
+      case IS_DISTINCT_FROM -> kernel(Predicates::isDistinct, false, special);
+      case CASE -> new CaseNode(type, compileAll(operands));
+      case COALESCE -> new CoalesceNode(type, compileAll(operands));
+      case IN -> in(operands.getFirst(), operands.subList(1, operands.size()));
+      case CAST, ASSIGN -> cast(special);
+      case ARRAY -> kernel((RowFunction) ArrayFunctions::construct, false, special);
+    };
+  }
+
+  private Node cast(Expr.Special cast) {
+    SqlType from = cast.arguments().getFirst().type();
+    if (CastKernels.keepsBytes(from, cast.type())) {
+      return kernel(batch -> Vector.of(cast.type(), batch.argument(0).toBlock()), false, cast);
+    }
+    return kernel(CastKernels.of(from, cast.type(), cast.form() == Expr.Form.CAST), true, cast);
+  }
+
+  private Node in(Expr value, List<Expr> candidates) {
+    if (candidates.stream().allMatch(Expr.Constant.class::isInstance)) {
+      Kernel member =
+          new Membership(
+              value.type(),
+              Lists.transform(candidates, candidate -> ((Expr.Constant) candidate).value()));
+      return new CallNode(member, true, List.of(compile(value)), SqlType.BOOLEAN, context);
+    }
+    Node operand = compile(value);
+    Node once = rows -> rows.once(operand);
+    return new LogicNode(
+        1,
+        candidates.stream()
+            .<Node>map(
+                candidate ->
+                    new CallNode(
+                        Comparison.EQUAL,
+                        true,
+                        List.of(once, compile(candidate)),
+                        SqlType.BOOLEAN,
+                        context))
+            .toList());
+  }
+
+  private Node kernel(Kernel kernel, boolean strict, Expr expr) {
+    return new CallNode(kernel, strict, compileAll(expr.arguments()), expr.type(), context);
+  }
+
+  private List<Node> compileAll(List<Expr> expressions) {
+    return expressions.stream().map(this::compile).toList();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.lanternfish.expr.eval;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.ObjectVector;
+import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.ValueBlock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes an expression of one column once for each entry of the column's dictionary, when that is
+ * less work.
+ */
+final class DictionaryNode implements Node {
+  private final int column;
+  private final Node byRow;
+  private final Supplier<Node> byEntry;
+  private @Nullable ValueBlock dictionary;
+  private long rowsSeen;
+  private @Nullable Vector entries;
+  private boolean failed;
+
+  DictionaryNode(int column, Node byRow, Supplier<Node> byEntry) {
+    this.column = column;
+    this.byRow = byRow;
+    this.byEntry = byEntry;
+  }
+
+  @Override
+  public Vector evaluate(Rows rows) {
+    Block block = rows.column(column);
+    if (block instanceof ValueBlock) {
+      return byRow.evaluate(rows);
+    }
+    ValueBlock values = block.getUnderlyingValueBlock();
+    if (values != dictionary) {
+      dictionary = values;
+      rowsSeen = 0;
+      entries = null;
+      failed = false;
+    }
+    rowsSeen += rows.size();
+    if (entries == null && !failed && rowsSeen >= 2L * values.getPositionCount()) {
+      try {
+        Vector computed = byEntry.get().evaluate(new Rows(_ -> values, values.getPositionCount()));
+        entries =
+            computed instanceof ObjectVector
+                ? Vector.of(computed.type(), computed.toBlock())
+                : computed;
+      } catch (SqlException e) {
+        // The entry that failed may be one that no wanted row uses.
+        failed = true;
+      }
+    }
+    return entries == null
+        ? byRow.evaluate(rows)
+        : entries.select(Blocks.valuePositions(block), rows.size());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.lanternfish.expr.format;
+
+import com.google.common.base.CharMatcher;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An array's text, such as <code>{1,NULL,"a b"}</code>. */
+final class ArrayText {
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\f\013");
+  private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("{},\"\\").or(SPACE);
+
+  private final String body;
+  private int position;
+
+  private ArrayText(String body) {
+    this.body = body;
+  }
+
+  static String format(List<?> elements, Function<Object, String> formatElement) {
+    StringJoiner out = new StringJoiner(",", "{", "}");
+    for (Object element : elements) {
+      out.add(element == null ? "NULL" : quote(formatElement.apply(element)));
+    }
+    return out.toString();
+  }
+
+  private static String quote(String text) {
+    boolean plain =
+        !text.isEmpty() && !text.equalsIgnoreCase("null") && NEEDS_QUOTES.matchesNoneOf(text);
+    return plain ? text : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
+    String braced = SPACE.trimFrom(text);
+    if (braced.matches("(?s)\\[-?\\d+:-?\\d+].*=.*|\\{\\s*\\{.*")) {
+      throw SqlException.unsupported("an array with several dimensions or its own bounds");
+    }
+    if (!braced.startsWith("{") || !braced.endsWith("}")) {
+      throw malformed();
+    }
+    ArrayText reader = new ArrayText(braced.substring(1, braced.length() - 1));
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (boolean more = !reader.body.isBlank();
+        more;
+        more = reader.position++ < reader.body.length()) {
+      String element = reader.nextElement();
+      elements.add(element == null ? null : parseElement.apply(element));
+    }
+    return elements;
+  }
+
+  /** Reads up to the next comma or the end. */
+  private @Nullable String nextElement() {
+    StringBuilder element = new StringBuilder();
+    int significant = 0;
+    boolean inQuotes = false;
+    boolean literal = false;
+    boolean closed = false;
+    for (; position < body.length() && (inQuotes || body.charAt(position) != ','); position++) {
+      char c = body.charAt(position);
+      if (!inQuotes && SPACE.matches(c)) {
+        element.append(element.isEmpty() ? "" : c);
+      } else if (closed
+          || (!inQuotes && (c == '{' || c == '}' || (c == '"' && !element.isEmpty())))
+          || (c == '\\' && position + 1 == body.length())) {
+        throw malformed();
+      } else if (c == '"') {
+        closed = inQuotes;
+        inQuotes = !inQuotes;
+        literal = true;
+      } else {
+        literal |= c == '\\';
+        significant = element.append(c == '\\' ? body.charAt(++position) : c).length();
+      }
+    }
+    if (inQuotes || (significant == 0 && !literal)) {
+      throw malformed();
+    }
+    String text = element.substring(0, significant);
+    return !literal && text.equalsIgnoreCase("null") ? null : text;
+  }
+
+  private static SqlException malformed() {
+    return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal");
+  }
+}

@@ -1,0 +1,66 @@
+package dev.lanternfish.expr.format;
+
+import com.google.common.base.CharMatcher;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.value.Decimals;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.Floats;
+import dev.lanternfish.expr.value.Integers;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The text of integers and floats. */
+final class NumberText {
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+
+  private NumberText() {}
+
+  static long parseInteger(String text, SqlType type) {
+    String digits = text.trim();
+    try {
+      if (CharMatcher.ascii().matchesAllOf(digits)) {
+        return Integers.check(Long.parseLong(digits), type);
+      }
+      throw Errors.invalidText(type);
+    } catch (NumberFormatException e) {
+      throw INTEGER.matcher(digits).matches() ? Errors.outOfRange(type) : Errors.invalidText(type);
+    }
+  }
+
+  static double parseFloat(String text, SqlType type) {
+    String number = text.trim();
+    Matcher parts = Decimals.SYNTAX.matcher(number);
+    if (!parts.matches()) {
+      return switch (number.toLowerCase(Locale.ROOT)) {
+        case "nan" -> Double.NaN;
+        case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+        case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+        default -> throw Errors.invalidText(type);
+      };
+    }
+    double value = type.kind() == Kind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
+    return Floats.check(
+        value, false, value != 0 || CharMatcher.inRange('1', '9').matchesNoneOf(parts.group(1)));
+  }
+
+  /** The fewest digits that read back as the same value. */
+  static String formatFloat(double value, Kind kind) {
+    String shortest = kind == Kind.REAL ? Float.toString((float) value) : Double.toString(value);
+    if (!Double.isFinite(value)) {
+      return shortest;
+    }
+    if (shortest.indexOf('E') < 0 && Math.abs(value) < 1e6) {
+      return shortest.endsWith(".0") ? shortest.substring(0, shortest.length() - 2) : shortest;
+    }
+    BigDecimal digits = new BigDecimal(shortest).stripTrailingZeros();
+    int exponent = digits.precision() - digits.scale() - 1;
+    if (exponent >= -4 && exponent < (kind == Kind.REAL ? 6 : 15)) {
+      return digits.toPlainString();
+    }
+    return digits.scaleByPowerOfTen(-exponent).toPlainString()
+        + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+}

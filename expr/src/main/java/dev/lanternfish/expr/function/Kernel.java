@@ -1,0 +1,24 @@
+package dev.lanternfish.expr.function;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.vector.LongVector;
+import dev.lanternfish.expr.vector.Vector;
+import java.util.List;
+
+/** A scalar function over a batch. A strict function's kernel is never given a NULL. */
+@FunctionalInterface
+public interface Kernel {
+  Vector apply(Batch batch);
+
+  /** The arguments of one call for {@code size} rows, and the type of its result. */
+  record Batch(List<Vector> arguments, int size, SqlType type, StatementContext context) {
+    public Vector argument(int index) {
+      return arguments.get(index);
+    }
+
+    public Vector result(long[] values) {
+      return new LongVector(type, size, values, null);
+    }
+  }
+}

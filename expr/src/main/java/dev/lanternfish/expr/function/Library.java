@@ -1,0 +1,65 @@
+package dev.lanternfish.expr.function;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.SetColumn;
+import java.util.List;
+
+/** A set of declared functions. It is filled once, and then only read. */
+public final class Library {
+  private final ListMultimap<String, Overload> overloads = ArrayListMultimap.create();
+  private final ListMultimap<String, SetColumn> setColumns = ArrayListMultimap.create();
+
+  /** Declares a scalar function that works a row at a time. {@link Overload} gives the notation. */
+  public Overload add(String declaration, RowFunction function) {
+    return addKernel(declaration, function);
+  }
+
+  public Overload addKernel(String declaration, Kernel kernel) {
+    return put(new Overload(declaration, FunctionKind.SCALAR, kernel));
+  }
+
+  /** Declares an aggregate or window function, which an operator computes. */
+  public void declare(FunctionKind kind, String... declarations) {
+    for (String declaration : declarations) {
+      put(new Overload(declaration, kind, null).seesNulls());
+    }
+  }
+
+  /** Gives every overload of a function a second name. */
+  public void alias(String alias, String name) {
+    overloads.putAll(alias, List.copyOf(overloads.get(name)));
+  }
+
+  /**
+   * Declares one column of a set-returning function, as a function that returns its values in an
+   * array.
+   */
+  public Overload addSetColumn(String column, String declaration, RowFunction function) {
+    String name = declaration.substring(0, declaration.indexOf('('));
+    SetColumn setColumn = new SetColumn(column, name + "." + column);
+    if (!setColumns.containsEntry(name, setColumn)) {
+      setColumns.put(name, setColumn);
+    }
+    return add(setColumn.arrayFunction() + declaration.substring(name.length()), function);
+  }
+
+  public List<Overload> overloads(String name) {
+    return overloads.containsKey(name) ? overloads.get(name) : List.of();
+  }
+
+  public List<SetColumn> setColumns(String name) {
+    return List.copyOf(setColumns.get(name));
+  }
+
+  public Resolved resolve(String name, List<SqlType> arguments) {
+    return new Resolution(name, arguments).choose(overloads(name));
+  }
+
+  private Overload put(Overload overload) {
+    overloads.put(overload.name(), overload);
+    return overload;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.lanternfish.expr.function;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.Volatility;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One declaration of a function, such as {@code lpad(text, int4, text?) text}.
+ *
+ * <p>A parameter that ends in {@code ?} may be left out, and one that ends in {@code ...} repeats.
+ * {@code any} takes each type as it is, and {@code scalar} each type but an array. {@code T} and
+ * {@code T[]} stand for the common type of their arguments; {@code O} is a {@code T} that has an
+ * order.
+ */
+public final class Overload {
+  private static final Pattern DECLARATION = Pattern.compile("(.+)\\((.*)\\) (\\S+)");
+
+  private final String name;
+  private final FunctionKind kind;
+  private final List<Parameter> parameters = new ArrayList<>();
+  private final int required;
+  private final boolean variadic;
+  private final Parameter result;
+  private final @Nullable Kernel kernel;
+  private Volatility volatility = Volatility.ALWAYS_THE_SAME;
+  private boolean strict = true;
+  private boolean canFail = true;
+
+  Overload(String declaration, FunctionKind kind, @Nullable Kernel kernel) {
+    Matcher parts = DECLARATION.matcher(declaration);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(declaration);
+    }
+    List<String> words = Splitter.on(", ").omitEmptyStrings().splitToList(parts.group(2));
+    words.forEach(
+        word -> parameters.add(Parameter.parse(CharMatcher.anyOf("?.").trimTrailingFrom(word))));
+    this.name = parts.group(1);
+    this.kind = kind;
+    this.required = (int) words.stream().filter(word -> !word.contains("?")).count();
+    this.variadic = parts.group(2).endsWith("...");
+    this.result = Parameter.parse(parts.group(3));
+    this.kernel = kernel;
+  }
+
+  /** Declares that the function is called even when an argument is NULL. */
+  public Overload seesNulls() {
+    strict = false;
+    return this;
+  }
+
+  public Overload neverFails() {
+    canFail = false;
+    return this;
+  }
+
+  public Overload with(Volatility volatility) {
+    this.volatility = volatility;
+    return this;
+  }
+
+  public FunctionKind kind() {
+    return kind;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Parameter parameter(int index) {
+    return parameters.get(Math.min(index, parameters.size() - 1));
+  }
+
+  /** This overload applied to the arguments, if implicit casts can make them fit. */
+  Optional<Resolved> bind(List<SqlType> arguments) {
+    if (arguments.size() < required || (arguments.size() > parameters.size() && !variadic)) {
+      return Optional.empty();
+    }
+    List<SqlType> elements = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      parameter(i).element(arguments.get(i)).ifPresent(elements::add);
+    }
+    SqlType element = Casts.findCommonType(elements).map(SqlType::unbounded).orElse(null);
+    if (element == null) {
+      return Optional.empty();
+    }
+    List<SqlType> types = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      SqlType argument = arguments.get(i);
+      SqlType type = parameter(i).bind(argument, element);
+      if (type == null || !Casts.isImplicit(argument, type)) {
+        return Optional.empty();
+      }
+      types.add(argument.unbounded().equals(type) ? argument : type);
+    }
+    return Optional.ofNullable(result.bind(SqlType.UNKNOWN, element))
+        .map(
+            type ->
+                new Resolved(
+                    new Signature(
+                        name, kind, List.copyOf(types), type, volatility, strict, canFail),
+                    kernel));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.lanternfish.expr.function;
+
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.key.Ordering;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one position of an {@link Overload} accepts. */
+sealed interface Parameter {
+  record Fixed(SqlType type) implements Parameter {}
+
+  enum Generic implements Parameter {
+    ANY,
+    SCALAR,
+    ELEMENT,
+    ORDERED_ELEMENT,
+    ARRAY
+  }
+
+  static Parameter parse(String word) {
+    return switch (word) {
+      case "any" -> Generic.ANY;
+      case "scalar" -> Generic.SCALAR;
+      case "T" -> Generic.ELEMENT;
+      case "O" -> Generic.ORDERED_ELEMENT;
+      case "T[]" -> Generic.ARRAY;
+      default -> new Fixed(TypeNames.resolve(word, List.of()));
+    };
+  }
+
+  /** What an argument in this position says about {@code T}. */
+  default Optional<SqlType> element(SqlType argument) {
+    if (this == Generic.ELEMENT || this == Generic.ORDERED_ELEMENT) {
+      return Optional.of(argument);
+    }
+    return this == Generic.ARRAY ? Optional.ofNullable(argument.element()) : Optional.empty();
+  }
+
+  /** The type that the argument must take once {@code T} is known, or null if there is none. */
+  default @Nullable SqlType bind(SqlType argument, SqlType element) {
+    SqlType known = argument.kind() == Kind.UNKNOWN ? SqlType.TEXT : argument;
+    return switch (this) {
+      case Fixed fixed -> fixed.type();
+      case Generic.ANY -> known;
+      case Generic.SCALAR -> argument.kind() == Kind.ARRAY ? null : known;
+      case Generic.ELEMENT -> element;
+      case Generic.ORDERED_ELEMENT -> Ordering.isOrderable(element) ? element : null;
+      case Generic.ARRAY -> element.kind() == Kind.ARRAY ? null : SqlType.arrayOf(element);
+    };
+  }
+}

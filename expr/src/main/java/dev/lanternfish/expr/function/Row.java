@@ -1,0 +1,77 @@
+package dev.lanternfish.expr.function;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The arguments of one call. The typed accessors are for arguments that are not NULL. */
+public record Row(Kernel.Batch batch, int position) {
+  public int count() {
+    return batch.arguments().size();
+  }
+
+  public SqlType type(int index) {
+    return batch.argument(index).type();
+  }
+
+  public ZoneId zone() {
+    return batch.context().timeZone();
+  }
+
+  public @Nullable Object nullable(int index) {
+    return batch.argument(index).get(position);
+  }
+
+  public Object value(int index) {
+    return requireNonNull(nullable(index));
+  }
+
+  public boolean bool(int index) {
+    return (Boolean) value(index);
+  }
+
+  /** An argument of type integer or smallint. */
+  public int integer(int index) {
+    return (int) whole(index);
+  }
+
+  /** An integer of any width, a date, a time or a timestamp. */
+  public long whole(int index) {
+    return (Long) value(index);
+  }
+
+  public double real(int index) {
+    return (Double) value(index);
+  }
+
+  public BigDecimal numeric(int index) {
+    return (BigDecimal) value(index);
+  }
+
+  public String text(int index) {
+    return (String) value(index);
+  }
+
+  /** An optional argument. */
+  public String text(int index, String absent) {
+    return index < count() ? text(index) : absent;
+  }
+
+  public byte[] bytes(int index) {
+    return Values.encode(value(index)).getBytes();
+  }
+
+  public Interval interval(int index) {
+    return (Interval) value(index);
+  }
+
+  public List<?> array(int index) {
+    return (List<?>) value(index);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lanternfish.expr.function;
+
+import dev.lanternfish.expr.vector.ObjectVector;
+import dev.lanternfish.expr.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** A scalar function written for one row at a time, on Java objects. */
+@FunctionalInterface
+public interface RowFunction extends Kernel {
+  /** The result in its {@link Values} form, except that an Integer may stand for a Long. */
+  @Nullable Object apply(Row row);
+
+  @Override
+  default Vector apply(Batch batch) {
+    @Nullable Object[] results = new Object[batch.size()];
+    for (int position = 0; position < results.length; position++) {
+      Object result = apply(new Row(batch, position));
+      results[position] = result instanceof Integer small ? (Object) small.longValue() : result;
+    }
+    return new ObjectVector(batch.type(), results);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.lanternfish.expr.library;
+
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.RowFunction;
+import dev.lanternfish.expr.key.Ordering;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions on arrays, which have one dimension counted from 1. */
+public final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  static void declare(Library library) {
+    library
+        .add(
+            "array_get(T[], int4) T",
+            row ->
+                row.whole(1) < 1 || row.whole(1) > row.array(0).size()
+                    ? null
+                    : row.array(0).get(row.integer(1) - 1))
+        .neverFails();
+    library
+        .add(
+            "array_slice(T[], int4, int4) T[]",
+            row -> slice(row.array(0), row.whole(1), row.whole(2)))
+        .neverFails();
+    library.add("cardinality(T[]) int4", row -> row.array(0).size()).neverFails();
+    library
+        .add("array_length(T[], int4) int4", row -> hasDimension(row) ? row.array(0).size() : null)
+        .neverFails();
+    library.alias("array_upper", "array_length");
+    library.add("array_lower(T[], int4) int4", row -> hasDimension(row) ? 1 : null).neverFails();
+    library.add("array_ndims(T[]) int4", row -> row.array(0).isEmpty() ? null : 1).neverFails();
+    library
+        .add(
+            "array_dims(T[]) text",
+            row -> row.array(0).isEmpty() ? null : "[1:" + row.array(0).size() + "]")
+        .neverFails();
+    for (String name : List.of("||", "array_cat")) {
+      library
+          .add(
+              name + "(T[], T[]) T[]",
+              row ->
+                  row.nullable(0) == null ? row.nullable(1) : concat(row.array(0), orEmpty(row, 1)))
+          .seesNulls()
+          .neverFails();
+    }
+    for (String name : List.of("||", "array_append")) {
+      library
+          .add(
+              name + "(T[], T) T[]",
+              row -> concat(orEmpty(row, 0), Collections.singletonList(row.nullable(1))))
+          .seesNulls()
+          .neverFails();
+    }
+    for (String name : List.of("||", "array_prepend")) {
+      library
+          .add(
+              name + "(T, T[]) T[]",
+              row -> concat(Collections.singletonList(row.nullable(0)), orEmpty(row, 1)))
+          .seesNulls()
+          .neverFails();
+    }
+    library
+        .add("@>(T[], T[]) bool", row -> row.array(1).stream().allMatch(memberOf(row, 0)))
+        .neverFails();
+    library
+        .add("<@(T[], T[]) bool", row -> row.array(0).stream().allMatch(memberOf(row, 1)))
+        .neverFails();
+    library
+        .add("&&(T[], T[]) bool", row -> row.array(0).stream().anyMatch(memberOf(row, 1)))
+        .neverFails();
+    addSearch(
+        library,
+        "array_position(T[], O, int4?) int4",
+        row ->
+            positions(row)
+                .filter(position -> row.count() < 3 || position >= start(row))
+                .findFirst()
+                .orElse(null));
+    addSearch(library, "array_positions(T[], O) int4[]", row -> positions(row).toList());
+    addSearch(
+        library,
+        "array_remove(T[], O) T[]",
+        row -> row.array(0).stream().filter(isSought(row).negate()).toList());
+    addSearch(
+        library,
+        "array_replace(T[], O, O) T[]",
+        row ->
+            row.array(0).stream()
+                .map(element -> isSought(row).test(element) ? row.nullable(2) : element)
+                .toList());
+    library.add("trim_array(T[], int4) T[]", ArrayFunctions::trim);
+    library
+        .add("array_to_string(T[], text, text?) text", ArrayFunctions::join)
+        .seesNulls()
+        .neverFails();
+    library
+        .add("string_to_array(text, text, text?) text[]", ArrayFunctions::split)
+        .seesNulls()
+        .neverFails();
+    library
+        .addSetColumn(
+            "string_to_table", "string_to_table(text, text, text?) text[]", ArrayFunctions::split)
+        .seesNulls();
+    library.addSetColumn(
+        "generate_subscripts",
+        "generate_subscripts(T[], int4) int4[]",
+        row ->
+            LongStream.rangeClosed(1, hasDimension(row) ? row.array(0).size() : 0)
+                .boxed()
+                .toList());
+  }
+
+  /** ARRAY[...]. */
+  public static Object construct(Row row) {
+    return IntStream.range(0, row.count()).mapToObj(row::nullable).toList();
+  }
+
+  /** Declares a function that can look for a NULL element, but gives NULL for a NULL array. */
+  private static void addSearch(Library library, String declaration, RowFunction function) {
+    library
+        .add(declaration, row -> row.nullable(0) == null ? null : function.apply(row))
+        .seesNulls();
+  }
+
+  private static boolean hasDimension(Row row) {
+    return row.whole(1) == 1 && !row.array(0).isEmpty();
+  }
+
+  private static List<?> slice(List<?> elements, long first, long last) {
+    int from = Math.clamp(first - 1, 0, elements.size());
+    return elements.subList(from, Math.clamp(last, from, elements.size()));
+  }
+
+  private static List<?> orEmpty(Row row, int index) {
+    return row.nullable(index) instanceof List<?> elements ? elements : List.of();
+  }
+
+  private static List<?> concat(List<?> first, List<?> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private static Predicate<Object> memberOf(Row row, int index) {
+    Set<Object> members = new TreeSet<>(Ordering.ofValues(row.type(index).elementType()));
+    row.array(index).stream().filter(Objects::nonNull).forEach(members::add);
+    return element -> element != null && members.contains(element);
+  }
+
+  private static Predicate<Object> isSought(Row row) {
+    Comparator<Object> order = Comparator.nullsLast(Ordering.ofValues(row.type(1)));
+    Object sought = row.nullable(1);
+    return element -> order.compare(element, sought) == 0;
+  }
+
+  private static Stream<Long> positions(Row row) {
+    List<?> elements = row.array(0);
+    Predicate<Object> sought = isSought(row);
+    return IntStream.range(0, elements.size())
+        .filter(i -> sought.test(elements.get(i)))
+        .mapToObj(i -> i + 1L);
+  }
+
+  private static long start(Row row) {
+    if (row.nullable(2) == null) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+    }
+    return row.whole(2);
+  }
+
+  private static Object trim(Row row) {
+    List<?> elements = row.array(0);
+    if (row.whole(1) < 0 || row.whole(1) > elements.size()) {
+      throw new SqlException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "number of elements to trim must be between 0 and " + elements.size());
+    }
+    return slice(elements, 1, elements.size() - row.whole(1));
+  }
+
+  private static @Nullable Object join(Row row) {
+    if (row.nullable(0) == null || row.nullable(1) == null) {
+      return null;
+    }
+    String forNull = row.count() > 2 ? (String) row.nullable(2) : null;
+    return row.array(0).stream()
+        .map(
+            element ->
+                element == null
+                    ? forNull
+                    : TextFormat.format(row.type(0).elementType(), element, row.zone()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(row.text(1)));
+  }
+
+  private static @Nullable Object split(Row row) {
+    if (!(row.nullable(0) instanceof String text)) {
+      return null;
+    }
+    if (text.isEmpty()) {
+      return List.of();
+    }
+    Object forNull = row.count() > 2 ? row.nullable(2) : null;
+    Stream<String> fields =
+        !(row.nullable(1) instanceof String delimiter)
+            ? text.codePoints().mapToObj(Character::toString)
+            : delimiter.isEmpty() ? Stream.of(text) : Splitter.on(delimiter).splitToStream(text);
+    return fields.map(field -> field.equals(forNull) ? null : field).toList();
+  }
+}

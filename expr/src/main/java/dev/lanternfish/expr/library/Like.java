@@ -1,0 +1,178 @@
+package dev.lanternfish.expr.library;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.value.Texts;
+import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** LIKE and ILIKE, matched on UTF-8 bytes without backtracking past a {@code %}. */
+final class Like {
+  private static final int ANY_CHARACTER = 256;
+
+  /**
+   * What lies between the {@code %} signs. The first is anchored at the start, and the last at the
+   * end.
+   */
+  private final List<Segment> segments = new ArrayList<>();
+
+  private final boolean ignoreCase;
+
+  /** Bytes and wildcards; {@code literal} has the same bytes if there is no wildcard. */
+  private record Segment(int[] symbols, int characters, @Nullable Slice literal) {
+    static Segment of(List<Integer> symbols) {
+      int characters = (int) symbols.stream().filter(symbol -> (symbol & 0xC0) != 0x80).count();
+      return new Segment(
+          Ints.toArray(symbols),
+          characters,
+          symbols.contains(ANY_CHARACTER) ? null : Slices.wrappedBuffer(Bytes.toArray(symbols)));
+    }
+
+    /** Where a match that starts at the position ends, or -1. */
+    int matchAt(Slice text, int start) {
+      int position = start;
+      for (int symbol : symbols) {
+        if (position >= text.length()
+            || (symbol != ANY_CHARACTER && symbol != text.getUnsignedByte(position))) {
+          return -1;
+        }
+        position += symbol == ANY_CHARACTER ? SliceUtf8.lengthOfCodePointSafe(text, position) : 1;
+      }
+      return position;
+    }
+
+    /** Where the first match at or after the position ends, or -1. */
+    int find(Slice text, int start) {
+      if (literal != null) {
+        int found = literal.length() == 0 ? start : text.indexOf(literal, start);
+        return found < 0 ? -1 : found + literal.length();
+      }
+      for (int position = start;
+          position < text.length();
+          position += SliceUtf8.lengthOfCodePointSafe(text, position)) {
+        int end = matchAt(text, position);
+        if (end >= 0) {
+          return end;
+        }
+      }
+      return -1;
+    }
+
+    boolean endsText(Slice text, int earliest) {
+      int start = text.length();
+      for (int left = characters; left > 0; left -= (text.getByte(start) & 0xC0) == 0x80 ? 0 : 1) {
+        if (--start < earliest) {
+          return false;
+        }
+      }
+      return matchAt(text, start) == text.length();
+    }
+  }
+
+  private Like(String pattern, boolean ignoreCase) {
+    this.ignoreCase = ignoreCase;
+    Slice bytes = fold(Slices.utf8Slice(pattern));
+    List<Integer> symbols = new ArrayList<>();
+    for (int i = 0; i < bytes.length(); i++) {
+      int symbol = bytes.getUnsignedByte(i);
+      if (symbol == '%') {
+        segments.add(Segment.of(symbols));
+        symbols.clear();
+      } else if (symbol != '\\') {
+        symbols.add(symbol == '_' ? ANY_CHARACTER : symbol);
+      } else if (++i < bytes.length()) {
+        symbols.add((int) bytes.getUnsignedByte(i));
+      } else {
+        throw new SqlException(
+            SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+      }
+    }
+    segments.add(Segment.of(symbols));
+  }
+
+  static void declare(Library library) {
+    for (String operator : List.of("~~", "!~~", "~~*", "!~~*")) {
+      boolean negated = operator.startsWith("!");
+      boolean ignoreCase = operator.endsWith("*");
+      for (String type : List.of("text", "bpchar")) {
+        library
+            .addKernel(
+                operator + "(" + type + ", text) bool", batch -> match(batch, negated, ignoreCase))
+            .neverFails();
+      }
+      Quantifiers.declare(
+          library,
+          operator,
+          "text, text[]",
+          _ ->
+              (text, pattern) ->
+                  new Like((String) pattern, ignoreCase).matches(Values.encode(text)) != negated);
+    }
+    library.add("like_escape(text, text) text", row -> withBackslash(row.text(0), row.text(1)));
+  }
+
+  /** Rewrites a pattern that has its own escape character, or none, to use a backslash. */
+  static String withBackslash(String pattern, String escape) {
+    if (Texts.length(escape) > 1) {
+      throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+    }
+    StringBuilder out = new StringBuilder();
+    boolean escaped = false;
+    for (int c : pattern.codePoints().toArray()) {
+      boolean escapes = !escaped && escape.indexOf(c) == 0;
+      out.append(escapes ? "\\" : c == '\\' && !escaped ? "\\\\" : Character.toString(c));
+      escaped = escapes;
+    }
+    return out.toString();
+  }
+
+  private static Vector match(Kernel.Batch batch, boolean negated, boolean ignoreCase) {
+    Vector texts = batch.argument(0);
+    Vector patterns = batch.argument(1);
+    ByteRanges bytes = texts.bytes();
+    long[] result = new long[batch.size()];
+    Like like = null;
+    for (int row = 0; row < result.length; row++) {
+      if (like == null || !(patterns instanceof ConstantVector)) {
+        like = new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
+      }
+      Slice text =
+          texts.type().kind() == Kind.CHAR
+              ? Slices.utf8Slice(Texts.padded(bytes.slice(row).toStringUtf8(), texts.type()))
+              : bytes.slice(row);
+      result[row] = like.matches(text) != negated ? 1 : 0;
+    }
+    return batch.result(result);
+  }
+
+  private Slice fold(Slice text) {
+    return ignoreCase ? SliceUtf8.toLowerCase(text) : text;
+  }
+
+  private boolean matches(Slice original) {
+    Slice text = fold(original);
+    int position = segments.getFirst().matchAt(text, 0);
+    if (segments.size() == 1) {
+      return position == text.length();
+    }
+    for (int i = 1; i < segments.size() - 1 && position >= 0; i++) {
+      position = segments.get(i).find(text, position);
+    }
+    return position >= 0 && segments.getLast().endsText(text, position);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.lanternfish.expr.value;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Utf8;
+import com.google.common.collect.Comparators;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JSON as text. Taking a value apart gives its parts as they were written, which type json
+ * requires.
+ */
+public final class JsonText {
+  private static final int MAX_DEPTH = 200;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxStringLength(Texts.MAX_LENGTH)
+                  .build())
+          .build();
+
+  /** The order of a jsonb object's keys. */
+  public static final Comparator<String> KEY_ORDER =
+      Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Texts::compare);
+
+  /** In jsonb's sort order. */
+  public enum Shape {
+    NULL,
+    STRING,
+    NUMBER,
+    BOOLEAN,
+    ARRAY,
+    OBJECT
+  }
+
+  /** An object's member, or an array's element with an empty key. */
+  public record Part(String key, String json) {}
+
+  private interface Reader<T> {
+    T read(JsonParser parser) throws IOException;
+  }
+
+  private JsonText() {}
+
+  public static Shape shape(String json) {
+    return switch (json.stripLeading().charAt(0)) {
+      case '{' -> Shape.OBJECT;
+      case '[' -> Shape.ARRAY;
+      case '"' -> Shape.STRING;
+      case 't', 'f' -> Shape.BOOLEAN;
+      case 'n' -> Shape.NULL;
+      default -> Shape.NUMBER;
+    };
+  }
+
+  public static String validate(String json) {
+    read(json, JsonParser::skipChildren);
+    return json;
+  }
+
+  /** The parts of an object or array, in order; none for a scalar. */
+  public static List<Part> parts(String json) {
+    return read(
+        json,
+        parser -> {
+          List<Part> parts = new ArrayList<>();
+          boolean container = parser.currentToken().isStructStart();
+          while (container && !parser.nextValue().isStructEnd()) {
+            String key = Objects.requireNonNullElse(parser.currentName(), "");
+            int start = (int) parser.currentTokenLocation().getCharOffset();
+            parser.skipChildren().finishToken();
+            int end =
+                parser.currentToken() == JsonToken.VALUE_STRING
+                    ? (int) parser.currentLocation().getCharOffset()
+                    : (int) parser.currentTokenLocation().getCharOffset() + parser.getTextLength();
+            parts.add(new Part(key, json.substring(start, end)));
+          }
+          return parts;
+        });
+  }
+
+  /** What {@code ->>} gives: a string's contents, NULL for null, and anything else as written. */
+  public static @Nullable String unquote(String json) {
+    return switch (shape(json)) {
+      case NULL -> null;
+      case STRING -> read(json, parser -> checkString(parser.getText()));
+      default -> json;
+    };
+  }
+
+  public static String quote(String text) {
+    StringBuilder out = new StringBuilder(text.length() + 2).append('"');
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      int escape = "\"\\\b\f\n\r\t".indexOf(c);
+      if (escape >= 0) {
+        out.append('\\').append("\"\\bfnrt".charAt(escape));
+      } else if (c < ' ') {
+        out.append("\\u").append(HexFormat.of().toHexDigits(c));
+      } else {
+        out.append(c);
+      }
+    }
+    return out.append('"').toString();
+  }
+
+  /** The text of the jsonb: keys sorted, the last of equal keys kept, numbers plain. */
+  public static String normalize(String json) {
+    return read(json, parser -> print(parser, UnaryOperator.identity()));
+  }
+
+  /** A text that is the same for all equal jsonb values. */
+  public static String canonical(String json) {
+    return read(json, parser -> print(parser, BigDecimal::stripTrailingZeros));
+  }
+
+  /** The order of jsonb values. */
+  public static int compare(String a, String b) {
+    Shape shape = shape(a);
+    if (shape != shape(b)) {
+      return shape.compareTo(shape(b));
+    }
+    return switch (shape) {
+      case NULL, BOOLEAN -> a.compareTo(b);
+      case STRING -> Texts.compare(requireNonNull(unquote(a)), requireNonNull(unquote(b)));
+      case NUMBER -> new BigDecimal(a).compareTo(new BigDecimal(b));
+      case ARRAY, OBJECT ->
+          Comparator.<List<Part>>comparingInt(List::size)
+              .thenComparing(
+                  Comparators.lexicographical(
+                      Comparator.comparing(Part::key, Texts::compare)
+                          .thenComparing(Part::json, JsonText::compare)))
+              .compare(parts(a), parts(b));
+    };
+  }
+
+  private static String print(JsonParser parser, UnaryOperator<BigDecimal> numbers)
+      throws IOException {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Map<String, String> members = new TreeMap<>(KEY_ORDER);
+        while (parser.nextValue() != JsonToken.END_OBJECT) {
+          members.put(checkString(parser.currentName()), print(parser, numbers));
+        }
+        StringJoiner out = new StringJoiner(", ", "{", "}");
+        members.forEach((key, value) -> out.add(quote(key) + ": " + value));
+        return out.toString();
+      }
+      case START_ARRAY -> {
+        StringJoiner out = new StringJoiner(", ", "[", "]");
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          out.add(print(parser, numbers));
+        }
+        return out.toString();
+      }
+      case VALUE_STRING -> {
+        return quote(checkString(parser.getText()));
+      }
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        return numbers.apply(Decimals.parse(parser.getText())).toPlainString();
+      }
+      default -> {
+        return parser.getText();
+      }
+    }
+  }
+
+  private static String checkString(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new SqlException(
+          SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
+    }
+    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      throw Errors.invalidText(SqlType.JSON);
+    }
+    return text;
+  }
+
+  private static <T> T read(String json, Reader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
+      if (parser.nextToken() != null) {
+        T result = reader.read(parser);
+        if (parser.nextToken() == null) {
+          return result;
+        }
+      }
+      throw Errors.invalidText(SqlType.JSON);
+    } catch (StreamConstraintsException e) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "JSON is nested over " + MAX_DEPTH + " deep, or has an over-long key or number");
+    } catch (IOException e) {
+      throw Errors.invalidText(SqlType.JSON);
+    }
+  }
+}

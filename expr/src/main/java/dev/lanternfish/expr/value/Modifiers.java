@@ -1,0 +1,25 @@
+package dev.lanternfish.expr.value;
+
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Category;
+import java.math.BigDecimal;
+
+/** Applies the numbers in a type's parentheses to a value. */
+public final class Modifiers {
+  private Modifiers() {}
+
+  /** An explicit cast cuts an over-long string, where any other refuses it. */
+  public static Object apply(Object value, SqlType type, boolean explicit) {
+    boolean rounds = type.precision() != SqlType.UNBOUNDED;
+    return switch (value) {
+      case String text when Category.of(type) == Category.STRING -> Texts.fit(text, type, explicit);
+      case BigDecimal number -> Decimals.fit(number, type);
+      case Interval interval when rounds ->
+          new Interval(
+              interval.months(), interval.days(), Times.round(interval.micros(), type.precision()));
+      case Long micros when rounds -> Times.round(micros, type.precision());
+      default -> value;
+    };
+  }
+}

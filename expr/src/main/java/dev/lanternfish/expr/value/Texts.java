@@ -1,0 +1,87 @@
+package dev.lanternfish.expr.value;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import io.airlift.slice.Slice;
+
+/** Strings measured in code points, as PostgreSQL measures them. */
+public final class Texts {
+  /** The most characters that a function will build into one value. */
+  public static final int MAX_LENGTH = 1 << 26;
+
+  private Texts() {}
+
+  public static int length(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /**
+   * The code points from {@code start} up to {@code end}, counted from 0, as far as the text has
+   * them.
+   */
+  public static String range(String text, long start, long end) {
+    int length = length(text);
+    int from = Math.clamp(start, 0, length);
+    int first = text.offsetByCodePoints(0, from);
+    return text.substring(
+        first, text.offsetByCodePoints(first, Math.clamp(end, from, length) - from));
+  }
+
+  public static String trimTrailingSpaces(String text) {
+    return CharMatcher.is(' ').trimTrailingFrom(text);
+  }
+
+  /** Applies a string type's length. Only an explicit cast may cut more than spaces. */
+  public static String fit(String text, SqlType type, boolean explicit) {
+    String fitted = text;
+    if (type.precision() != SqlType.UNBOUNDED && text.length() > type.precision()) {
+      fitted = range(text, 0, type.precision());
+      if (!explicit && trimTrailingSpaces(text).length() > fitted.length()) {
+        throw new SqlException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+      }
+    }
+    return type.kind() == Kind.CHAR ? trimTrailingSpaces(fitted) : fitted;
+  }
+
+  /** A value of type character with the spaces that are not stored. */
+  public static String padded(String text, SqlType type) {
+    return type.kind() == Kind.CHAR
+        ? text + " ".repeat(Math.max(0, type.precision() - length(text)))
+        : text;
+  }
+
+  public static int checkLength(long length) {
+    if (length > MAX_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length too large: the limit is " + MAX_LENGTH + " characters");
+    }
+    return (int) length;
+  }
+
+  /** Refuses bytes that are not UTF-8 or that hold a zero. */
+  public static Slice checkUtf8(Slice bytes) {
+    if (!Utf8.isWellFormed(bytes.byteArray(), bytes.byteArrayOffset(), bytes.length())
+        || bytes.indexOfByte(0) >= 0) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    }
+    return bytes;
+  }
+
+  /** By code point, which is the order of the UTF-8 bytes. */
+  public static int compare(String a, String b) {
+    int common = Math.min(a.length(), b.length());
+    for (int i = 0; i < common; i++) {
+      if (a.charAt(i) != b.charAt(i)) {
+        return Integer.compare(a.codePointAt(i), b.codePointAt(i));
+      }
+    }
+    return a.length() - b.length();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.lanternfish.expr.value;
+
+import com.google.common.base.Splitter;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Time zones by the names that PostgreSQL knows, in any case. */
+public final class Zones {
+  private static final Pattern OFFSET =
+      Pattern.compile("([a-z]{3,})?([+-])?(\\d{1,2}?)(?::?(\\d\\d)(?::(\\d\\d))?)?");
+  private static final Map<String, ZoneId> NAMED = named();
+
+  private Zones() {}
+
+  /**
+   * The zone of AT TIME ZONE, where an offset follows POSIX and so counts hours west of Greenwich.
+   */
+  public static ZoneId resolve(String name) {
+    return find(name, true).orElseThrow(() -> Errors.invalidParameter("time zone not recognized"));
+  }
+
+  /** The zone at the end of a timestamp, where a bare offset counts hours east. */
+  public static Optional<ZoneId> ofLiteral(String name) {
+    return find(name, false);
+  }
+
+  private static Optional<ZoneId> find(String name, boolean posix) {
+    String key = name.toLowerCase(Locale.ROOT);
+    Matcher offset = OFFSET.matcher(key);
+    if (NAMED.containsKey(key) || !offset.matches()) {
+      return Optional.ofNullable(NAMED.get(key));
+    }
+    int seconds = 0;
+    for (int group = 3; group <= 5; group++) {
+      seconds =
+          seconds * 60 + (offset.group(group) == null ? 0 : Integer.parseInt(offset.group(group)));
+    }
+    boolean west = "-".equals(offset.group(2)) != (posix || offset.group(1) != null);
+    return seconds >= 16 * 3600
+        ? Optional.empty()
+        : Optional.of(ZoneOffset.ofTotalSeconds(west ? -seconds : seconds));
+  }
+
+  private static Map<String, ZoneId> named() {
+    Map<String, ZoneId> zones = new HashMap<>();
+    ZoneId.getAvailableZoneIds()
+        .forEach(id -> zones.put(id.toLowerCase(Locale.ROOT), ZoneId.of(id)));
+    String abbreviations =
+        "z=Z utc=Z gmt=Z wet=Z est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06 pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10"
+            + " ast=-04 adt=-03 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 ist=+02 hkt=+08 sgt=+08 jst=+09 kst=+09 aest=+10 aedt=+11 nzst=+12 nzdt=+13";
+    Splitter.on(' ')
+        .withKeyValueSeparator('=')
+        .split(abbreviations)
+        .forEach((name, offset) -> zones.put(name, ZoneOffset.of(offset)));
+    return Map.copyOf(zones);
+  }
+}

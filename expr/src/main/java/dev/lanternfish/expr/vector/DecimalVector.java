@@ -1,0 +1,93 @@
+package dev.lanternfish.expr.vector;
+
+import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.core.type.SqlType;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.VariableWidthBlock;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Numerics whose digits fit a long. Each has its own scale, as in PostgreSQL. */
+public final class DecimalVector extends Vector {
+  private final long[] unscaled;
+  private final short[] scales;
+  private final boolean @Nullable [] nulls;
+
+  public DecimalVector(
+      SqlType type, int size, long[] unscaled, short[] scales, boolean @Nullable [] nulls) {
+    super(type, size);
+    this.unscaled = unscaled;
+    this.scales = scales;
+    this.nulls = nulls;
+  }
+
+  static @Nullable DecimalVector decode(Vector numerics) {
+    int size = numerics.size();
+    boolean[] nulls = numerics.nulls();
+    ByteRanges bytes = numerics.bytes();
+    Slice data = Slices.wrappedBuffer(bytes.data());
+    long[] unscaled = new long[size];
+    short[] scales = new short[size];
+    for (int row = 0; row < size; row++) {
+      if (bytes.length(row) == Numerics.COMPACT_BYTES) {
+        scales[row] = data.getShortUnchecked(bytes.starts()[row]);
+        unscaled[row] = data.getLongUnchecked(bytes.starts()[row] + Short.BYTES);
+      } else if (nulls == null || !nulls[row]) {
+        return null;
+      }
+    }
+    return new DecimalVector(numerics.type(), size, unscaled, scales, nulls);
+  }
+
+  public long[] unscaled() {
+    return unscaled;
+  }
+
+  public short[] scales() {
+    return scales;
+  }
+
+  @Override
+  public boolean @Nullable [] nulls() {
+    return nulls;
+  }
+
+  @Override
+  public DecimalVector decimals() {
+    return this;
+  }
+
+  @Override
+  public @Nullable Object get(int row) {
+    return nulls != null && nulls[row] ? null : BigDecimal.valueOf(unscaled[row], scales[row]);
+  }
+
+  @Override
+  public Vector select(int[] rows, int count) {
+    short[] selected = new short[count];
+    for (int i = 0; i < count; i++) {
+      selected[i] = scales[rows[i]];
+    }
+    return new DecimalVector(
+        type(), count, gather(unscaled, rows, count), selected, gather(nulls, rows, count));
+  }
+
+  @Override
+  public Block toBlock() {
+    int size = size();
+    Slice data = Slices.allocate(size * Numerics.COMPACT_BYTES);
+    int[] offsets = new int[size + 1];
+    int end = 0;
+    for (int row = 0; row < size; row++) {
+      if (nulls == null || !nulls[row]) {
+        data.setShort(end, scales[row]);
+        data.setLong(end + Short.BYTES, unscaled[row]);
+        end += Numerics.COMPACT_BYTES;
+      }
+      offsets[row + 1] = end;
+    }
+    return new VariableWidthBlock(size, data, offsets, validity());
+  }
+}
