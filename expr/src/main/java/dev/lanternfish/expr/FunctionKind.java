@@ -6,5 +6,7 @@ public enum FunctionKind {
   AGGREGATE,
   /** Called WITHIN GROUP. Its last parameter is the sorted value. */
   ORDERED_SET,
-  WINDOW
+  WINDOW,
+  /** Gives any number of rows for each row of arguments. */
+  SET_RETURNING
 }

@@ -1,12 +1,28 @@
 package dev.lanternfish.expr;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Overload;
+import dev.lanternfish.expr.function.Resolved;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.SetFunction;
+import dev.lanternfish.expr.library.AggregateSignatures;
 import dev.lanternfish.expr.library.Builtins;
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The built-in functions and operators, under PostgreSQL's names and its rules for overloads. */
 public final class Functions {
@@ -21,9 +37,42 @@ public final class Functions {
     return Builtins.LIBRARY.overloads(name).stream().findFirst().map(Overload::kind);
   }
 
-  /** The columns of a set-returning function; none if the name is not one. */
-  public static List<SetColumn> setColumns(String name) {
-    return Builtins.LIBRARY.setColumns(name);
+  /**
+   * The rows of a set-returning function, made as they are asked for. Values are in their {@link
+   * Values} form.
+   */
+  public static Iterator<? extends List<?>> rows(
+      String name, List<SqlType> types, List<?> arguments, StatementContext context) {
+    Resolved resolved = Builtins.LIBRARY.resolve(name, types);
+    if (resolved.signature().strict() && arguments.stream().anyMatch(Objects::isNull)) {
+      return Collections.emptyIterator();
+    }
+    List<Vector> vectors =
+        IntStream.range(0, types.size())
+            .<Vector>mapToObj(i -> new ConstantVector(types.get(i), arguments.get(i), 1))
+            .toList();
+    Iterator<?> rows =
+        resolved
+            .as(SetFunction.class)
+            .apply(new Row(new Kernel.Batch(vectors, 1, resolved.signature().result(), context), 0))
+            .iterator();
+    return Iterators.transform(
+        rows,
+        row ->
+            resolved.signature().columns().size() == 1
+                ? Collections.singletonList(row)
+                : (List<?>) requireNonNull(row));
+  }
+
+  /**
+   * The type that carries an aggregate's partial result, or null if it must see all of a group at
+   * once.
+   */
+  public static @Nullable SqlType aggregateStateType(String name, List<SqlType> argumentTypes) {
+    Signature signature = resolve(name, argumentTypes);
+    return signature.kind() == FunctionKind.ORDERED_SET
+        ? null
+        : AggregateSignatures.stateType(signature);
   }
 
   /** A call of a scalar function or operator, with the casts that its arguments need. */

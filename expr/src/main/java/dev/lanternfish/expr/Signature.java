@@ -1,5 +1,6 @@
 package dev.lanternfish.expr;
 
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 
@@ -7,6 +8,7 @@ import java.util.List;
  * The overload chosen for one call.
  *
  * @param parameters the type that each argument must be cast to, one for each argument
+ * @param columns the result; only a set-returning function may have more than one
  * @param strict whether a NULL argument always makes a scalar's result NULL
  * @param canFail whether some arguments raise an error, so that a call must stay behind its guards
  */
@@ -14,7 +16,11 @@ public record Signature(
     String name,
     FunctionKind kind,
     List<SqlType> parameters,
-    SqlType result,
+    List<Column> columns,
     Volatility volatility,
     boolean strict,
-    boolean canFail) {}
+    boolean canFail) {
+  public SqlType result() {
+    return columns.getFirst().type();
+  }
+}

@@ -1,9 +1,6 @@
 package dev.lanternfish.expr.eval;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
@@ -13,7 +10,6 @@ import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Resolved;
-import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.library.ArrayFunctions;
 import dev.lanternfish.expr.library.Builtins;
 import dev.lanternfish.expr.library.CastKernels;
@@ -104,11 +100,7 @@ public final class Compiler {
                   argument, signature.parameters().get(arguments.size()), CastContext.IMPLICIT)));
     }
     return new CallNode(
-        requireNonNull(resolved.kernel(), "not a scalar function"),
-        signature.strict(),
-        arguments,
-        call.type(),
-        context);
+        resolved.as(Kernel.class), signature.strict(), arguments, call.type(), context);
   }
 
   private Node special(Expr.Special special) {
@@ -124,7 +116,7 @@ public final class Compiler {
       case COALESCE -> new CoalesceNode(type, compileAll(operands));
       case IN -> in(operands.getFirst(), operands.subList(1, operands.size()));
       case CAST, ASSIGN -> cast(special);
-      case ARRAY -> kernel((RowFunction) ArrayFunctions::construct, false, special);
+      case ARRAY -> kernel(Kernel.byRow(ArrayFunctions::construct), false, special);
     };
   }
 
@@ -141,7 +133,10 @@ public final class Compiler {
       Kernel member =
           new Membership(
               value.type(),
-              Lists.transform(candidates, candidate -> ((Expr.Constant) candidate).value()));
+              candidates.stream()
+                  .map(Expr.Constant.class::cast)
+                  .map(Expr.Constant::value)
+                  .toList());
       return new CallNode(member, true, List.of(compile(value)), SqlType.BOOLEAN, context);
     }
     Node operand = compile(value);

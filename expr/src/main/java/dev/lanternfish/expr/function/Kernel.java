@@ -8,8 +8,12 @@ import java.util.List;
 
 /** A scalar function over a batch. A strict function's kernel is never given a NULL. */
 @FunctionalInterface
-public interface Kernel {
+public non-sealed interface Kernel extends Implementation {
   Vector apply(Batch batch);
+
+  static Kernel byRow(RowFunction function) {
+    return function::applyToAll;
+  }
 
   /** The arguments of one call for {@code size} rows, and the type of its result. */
   record Batch(List<Vector> arguments, int size, SqlType type, StatementContext context) {

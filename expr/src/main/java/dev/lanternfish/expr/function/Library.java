@@ -4,17 +4,15 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.SetColumn;
 import java.util.List;
 
 /** A set of declared functions. It is filled once, and then only read. */
 public final class Library {
   private final ListMultimap<String, Overload> overloads = ArrayListMultimap.create();
-  private final ListMultimap<String, SetColumn> setColumns = ArrayListMultimap.create();
 
   /** Declares a scalar function that works a row at a time. {@link Overload} gives the notation. */
   public Overload add(String declaration, RowFunction function) {
-    return addKernel(declaration, function);
+    return addKernel(declaration, Kernel.byRow(function));
   }
 
   public Overload addKernel(String declaration, Kernel kernel) {
@@ -48,10 +46,6 @@ public final class Library {
 
   public List<Overload> overloads(String name) {
     return overloads.containsKey(name) ? overloads.get(name) : List.of();
-  }
-
-  public List<SetColumn> setColumns(String name) {
-    return List.copyOf(setColumns.get(name));
   }
 
   public Resolved resolve(String name, List<SqlType> arguments) {

@@ -2,13 +2,17 @@ package dev.lanternfish.expr.function;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.Volatility;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,13 +34,13 @@ public final class Overload {
   private final List<Parameter> parameters = new ArrayList<>();
   private final int required;
   private final boolean variadic;
-  private final Parameter result;
-  private final @Nullable Kernel kernel;
+  private final Map<String, Parameter> results = new LinkedHashMap<>();
+  private final @Nullable Implementation implementation;
   private Volatility volatility = Volatility.ALWAYS_THE_SAME;
   private boolean strict = true;
   private boolean canFail = true;
 
-  Overload(String declaration, FunctionKind kind, @Nullable Kernel kernel) {
+  Overload(String declaration, FunctionKind kind, @Nullable Implementation implementation) {
     Matcher parts = DECLARATION.matcher(declaration);
     if (!parts.matches()) {
       throw new IllegalArgumentException(declaration);
@@ -48,8 +52,13 @@ public final class Overload {
     this.kind = kind;
     this.required = (int) words.stream().filter(word -> !word.contains("?")).count();
     this.variadic = parts.group(2).endsWith("...");
-    this.result = Parameter.parse(parts.group(3));
-    this.kernel = kernel;
+    for (String column : Splitter.on(',').split(parts.group(3))) {
+      int colon = column.indexOf(':');
+      results.put(
+          colon < 0 ? name : column.substring(0, colon),
+          Parameter.parse(column.substring(colon + 1)));
+    }
+    this.implementation = implementation;
   }
 
   /** Declares that the function is called even when an argument is NULL. */
@@ -102,12 +111,18 @@ public final class Overload {
       }
       types.add(argument.unbounded().equals(type) ? argument : type);
     }
-    return Optional.ofNullable(result.bind(SqlType.UNKNOWN, element))
-        .map(
-            type ->
-                new Resolved(
-                    new Signature(
-                        name, kind, List.copyOf(types), type, volatility, strict, canFail),
-                    kernel));
+    List<Column> columns = new ArrayList<>();
+    for (Map.Entry<String, Parameter> result : results.entrySet()) {
+      SqlType type = result.getValue().bind(SqlType.UNKNOWN, element);
+      if (type == null) {
+        throw SqlException.unsupported("an array of arrays");
+      }
+      columns.add(new Column(result.getKey(), type));
+    }
+    return Optional.of(
+        new Resolved(
+            new Signature(
+                name, kind, List.copyOf(types), List.copyOf(columns), volatility, strict, canFail),
+            implementation));
   }
 }

@@ -1,7 +1,15 @@
 package dev.lanternfish.expr.function;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.Signature;
 import org.jspecify.annotations.Nullable;
 
-/** A chosen overload. Only a scalar function has a kernel. */
-public record Resolved(Signature signature, @Nullable Kernel kernel) {}
+/** A chosen overload. An aggregate or window function has no implementation here. */
+public record Resolved(Signature signature, @Nullable Implementation implementation) {
+  public <T extends Implementation> T as(Class<T> kind) {
+    if (!kind.isInstance(implementation)) {
+      throw SqlException.unsupported("function " + signature.name() + " in this place");
+    }
+    return kind.cast(implementation);
+  }
+}

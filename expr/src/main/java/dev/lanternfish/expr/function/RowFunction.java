@@ -6,12 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A scalar function written for one row at a time, on Java objects. */
 @FunctionalInterface
-public interface RowFunction extends Kernel {
+public interface RowFunction {
   /** The result in its {@link Values} form, except that an Integer may stand for a Long. */
   @Nullable Object apply(Row row);
 
-  @Override
-  default Vector apply(Batch batch) {
+  default Vector applyToAll(Kernel.Batch batch) {
     @Nullable Object[] results = new Object[batch.size()];
     for (int position = 0; position < results.length; position++) {
       Object result = apply(new Row(batch, position));

@@ -1,11 +1,14 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.function.Library;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The types of the aggregate and window functions. The operators module computes them. */
-final class AggregateSignatures {
+public final class AggregateSignatures {
   private AggregateSignatures() {}
 
   static void declare(Library library) {
@@ -81,5 +84,34 @@ final class AggregateSignatures {
         "first_value(T) T",
         "last_value(T) T",
         "nth_value(T, int4) T");
+  }
+
+  /**
+   * An aggregate that merges its own results uses their type. One that collects rows gains nothing
+   * from a split.
+   */
+  public static @Nullable SqlType stateType(Signature aggregate) {
+    return switch (aggregate.name()) {
+      case "count",
+          "sum",
+          "min",
+          "max",
+          "any_value",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor" ->
+          aggregate.result();
+      case "array_agg",
+          "string_agg",
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg" ->
+          null;
+      default -> SqlType.BYTEA;
+    };
   }
 }

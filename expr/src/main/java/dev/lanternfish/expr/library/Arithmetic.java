@@ -4,7 +4,6 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
-import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
@@ -128,7 +127,7 @@ enum Arithmetic {
         this == DIVIDE ? null : compact(batch.argument(0).decimals(), batch.argument(1).decimals());
     return compact != null
         ? compact
-        : ((RowFunction) row -> wide(row.numeric(0), row.numeric(1))).apply(batch);
+        : Kernel.byRow(row -> wide(row.numeric(0), row.numeric(1))).apply(batch);
   }
 
   /** Null if an operand or a result does not fit a long. */

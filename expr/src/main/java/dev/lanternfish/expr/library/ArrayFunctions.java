@@ -115,16 +115,14 @@ public final class ArrayFunctions {
         .seesNulls()
         .neverFails();
     library
-        .addSetColumn(
-            "string_to_table", "string_to_table(text, text, text?) text[]", ArrayFunctions::split)
+        .addSet(
+            "string_to_table(text, text, text?) text",
+            row -> split(row) instanceof List<?> fields ? fields.stream() : Stream.empty())
         .seesNulls();
-    library.addSetColumn(
-        "generate_subscripts",
-        "generate_subscripts(T[], int4) int4[]",
-        row ->
-            LongStream.rangeClosed(1, hasDimension(row) ? row.array(0).size() : 0)
-                .boxed()
-                .toList());
+    library.addSet("unnest(T[]) T", row -> row.array(0).stream());
+    library.addSet(
+        "generate_subscripts(T[], int4) int4",
+        row -> LongStream.rangeClosed(1, hasDimension(row) ? row.array(0).size() : 0).boxed());
   }
 
   /** ARRAY[...]. */

@@ -8,7 +8,6 @@ import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Kernel;
-import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.value.Integers;
@@ -64,7 +63,7 @@ public final class CastKernels {
     if (from.kind() == Kind.TIMESTAMP && to.equals(SqlType.DATE)) {
       return Loops.map(Times::day);
     }
-    return (RowFunction) row -> cast(row.value(0), from, to, explicit, row.batch().context());
+    return Kernel.byRow(row -> cast(row.value(0), from, to, explicit, row.batch().context()));
   }
 
   /** The value as a cast to text spells it. */

@@ -125,7 +125,8 @@ public enum Comparison implements Kernel {
 
   private void compareLongs(long[] left, long[] right, long[] result) {
     for (int row = 0; row < result.length; row++) {
-      result[row] = (outcomes >> (Long.compare(left[row], right[row]) + 1)) & 1;
+      result[row] =
+          (outcomes >> ((left[row] >= right[row] ? 1 : 0) + (left[row] > right[row] ? 1 : 0))) & 1;
     }
   }
 
