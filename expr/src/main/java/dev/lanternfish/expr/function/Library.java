@@ -31,17 +31,8 @@ public final class Library {
     overloads.putAll(alias, List.copyOf(overloads.get(name)));
   }
 
-  /**
-   * Declares one column of a set-returning function, as a function that returns its values in an
-   * array.
-   */
-  public Overload addSetColumn(String column, String declaration, RowFunction function) {
-    String name = declaration.substring(0, declaration.indexOf('('));
-    SetColumn setColumn = new SetColumn(column, name + "." + column);
-    if (!setColumns.containsEntry(name, setColumn)) {
-      setColumns.put(name, setColumn);
-    }
-    return add(setColumn.arrayFunction() + declaration.substring(name.length()), function);
+  public Overload addSet(String declaration, SetFunction function) {
+    return put(new Overload(declaration, FunctionKind.SET_RETURNING, function));
   }
 
   public List<Overload> overloads(String name) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A parameter that ends in {@code ?} may be left out, and one that ends in {@code ...} repeats.
  * {@code any} takes each type as it is, and {@code scalar} each type but an array. {@code T} and
  * {@code T[]} stand for the common type of their arguments; {@code O} is a {@code T} that has an
- * order.
+ * order. Named results read {@code key:text,value:json}.
  */
 public final class Overload {
   private static final Pattern DECLARATION = Pattern.compile("(.+)\\((.*)\\) (\\S+)");
