@@ -1,0 +1,55 @@
+package dev.lanternfish.calls.asker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.gateway.openai.Prompt;
+import io.airlift.slice.Slice;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/** A call site with its arguments besides the text. It turns texts into keys. */
+final class Question {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Question::sha256);
+
+  final List<String> options;
+  private final byte[] digest;
+  private final boolean sampled;
+
+  Question(String statementId, CallSite site, List<String> options) {
+    this.options = options;
+    sampled = site.model().temperature() > 0;
+    MessageDigest hash = SHA_256.get();
+    hash.update(Longs.toByteArray(Shelf.of(site.model()).id()));
+    hash.update(new Prompt(site.function(), site.model(), options).identity());
+    if (sampled) {
+      hash.update((site.id() + " " + statementId).getBytes(UTF_8));
+    }
+    digest = hash.digest();
+  }
+
+  /** A sample belongs to one row of one statement, where a replay finds it again. */
+  CallKey key(Slice text, long sample) {
+    MessageDigest hash = SHA_256.get();
+    hash.update(digest);
+    if (sampled) {
+      hash.update(Longs.toByteArray(sample));
+    }
+    hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
+    return CallKey.read(ByteBuffer.wrap(hash.digest()));
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.lanternfish.calls.books;
+
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.net.Rpc;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToDoubleFunction;
+
+/** The ledgers of the statements that a coordinator runs. One lock guards them all. */
+public final class Ledgers {
+  private static final int REMEMBERED_KINDS = 10_000;
+
+  private final Rpc rpc;
+  private final Membership membership;
+  private final Map<String, Ledger> open = new HashMap<>();
+  private final Map<String, Double> rememberedMedians =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Double>build().asMap();
+  private ToDoubleFunction<String> costLeft = _ -> Double.MAX_VALUE;
+
+  public Ledgers(Rpc rpc, Membership membership) {
+    this.rpc = rpc;
+    this.membership = membership;
+    rpc.handle(Reports.REPORT, (_, reports) -> CompletableFuture.completedFuture(grant(reports)));
+  }
+
+  public synchronized void limitUsers(ToDoubleFunction<String> costLeft) {
+    this.costLeft = costLeft;
+  }
+
+  public synchronized StatementCalls open(
+      StatementContext statement, CallStats earlier, long maxHedgesPerSite) {
+    Ledger ledger = new Ledger(statement, earlier, maxHedgesPerSite, rememberedMedians);
+    open.put(statement.id(), ledger);
+    return new Handle(ledger, earlier);
+  }
+
+  private synchronized Reports.Grants grant(Reports batch) {
+    long now = System.nanoTime();
+    Map<Long, Reports.Grant> grants = new HashMap<>();
+    for (Reports.Report report : batch.reports()) {
+      Ledger ledger = open.get(report.statement());
+      if (ledger != null) {
+        ledger.record(batch.sequence(), report);
+        grants.put(report.account(), ledger.grant(report, dailyRoom(ledger, now), now));
+      }
+    }
+    return new Reports.Grants(grants);
+  }
+
+  private BudgetBook.DailyRoom dailyRoom(Ledger ledger, long now) {
+    if (ledger.statement.models().budget().equals(ModelSettings.Budget.UNLIMITED)) {
+      return new BudgetBook.DailyRoom(Double.MAX_VALUE, Double.MAX_VALUE);
+    }
+    String user = ledger.statement.user();
+    double afterHeld = costLeft.applyAsDouble(user);
+    double afterSpent = afterHeld;
+    for (Ledger other : open.values()) {
+      if (other != ledger && other.statement.user().equals(user)) {
+        afterHeld -= other.budget.held().cost();
+        afterSpent -= other.budget.spent(now).cost();
+      }
+    }
+    return new BudgetBook.DailyRoom(afterHeld, afterSpent);
+  }
+
+  private synchronized void record(Ledger ledger, Reports batch) {
+    batch.reports().forEach(report -> ledger.record(batch.sequence(), report));
+  }
+
+  private final class Handle implements StatementCalls {
+    private final Ledger ledger;
+    private final CallStats earlier;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    Handle(Ledger ledger, CallStats earlier) {
+      this.ledger = ledger;
+      this.earlier = earlier;
+    }
+
+    @Override
+    public Map<Integer, CallStats> bySite() {
+      synchronized (Ledgers.this) {
+        return ledger.bySite();
+      }
+    }
+
+    @Override
+    public CallStats total() {
+      return bySite().values().stream().reduce(earlier, CallStats::plus);
+    }
+
+    /** A node that does not answer keeps the figures of its last report. */
+    @Override
+    public void close() {
+      if (closed.getAndSet(true)) {
+        return;
+      }
+      String id = ledger.statement.id();
+      CompletableFuture.allOf(
+              membership.members().stream()
+                  .map(member -> rpc.call(member.peer(), Reports.SETTLE, id))
+                  .map(settled -> settled.thenAccept(batch -> record(ledger, batch)))
+                  .toArray(CompletableFuture[]::new))
+          .exceptionally(_ -> null)
+          .join();
+      synchronized (Ledgers.this) {
+        open.remove(id, ledger);
+        ledger.rememberMedians();
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.lanternfish.calls.owner;
+
+import com.google.common.base.CharMatcher;
+import dev.lanternfish.calls.books.Account;
+import dev.lanternfish.calls.books.Amount;
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.http.GatewayClient;
+import dev.lanternfish.gateway.http.Target;
+import dev.lanternfish.gateway.openai.Requests;
+import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.net.Transport;
+import io.netty.channel.EventLoop;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one gateway's requests. A request waits in the fair queue until it has a lease, budget, a
+ * connection and a permit all at once, and is then written: nothing queues after the permit.
+ */
+final class Dispatcher {
+  private static final long TICK_MILLIS = 25;
+
+  /** Permits are taken in small bursts, which saves wake-ups and system calls. */
+  private static final long SHORTEST_SLEEP = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** The most requests that a freeze between the lease check and the write can make late. */
+  private static final int REQUESTS_PER_WRITE = 8;
+
+  private enum Step {
+    SENT,
+    SKIP_SITE,
+    WAIT
+  }
+
+  final GatewayClient client;
+  private final Gateway gateway;
+  private final EventLoop loop;
+  private final Permits permits;
+  private final Outcomes outcomes;
+  private final GatewayMeters meters;
+  private final Map<Model.Kind, Target> targets = new EnumMap<>(Model.Kind.class);
+  private final Map<String, ModelPath> paths = new HashMap<>();
+  private final FairQueue<Site> queue = new FairQueue<>();
+  private final Set<Site> sites = new LinkedHashSet<>();
+  private boolean pumpScheduled;
+  private boolean ticking;
+
+  /** {@code apiKey} is the value of the gateway's api_key_env on this node. */
+  Dispatcher(
+      Gateway gateway,
+      @Nullable String apiKey,
+      Transport transport,
+      Permits permits,
+      GatewayMeters meters) {
+    this.gateway = gateway;
+    this.permits = permits;
+    this.meters = meters;
+    loop = transport.group().next();
+    outcomes = new Outcomes(loop);
+    client = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, () -> pumpIn(0));
+    boolean usable =
+        apiKey != null && !apiKey.isEmpty() && CharMatcher.inRange(' ', '~').matchesAllOf(apiKey);
+    if (usable || gateway.apiKeyEnv() == null) {
+      for (Model.Kind kind : Model.Kind.values()) {
+        targets.put(kind, new Target(gateway.url(), Requests.operation(kind), apiKey));
+      }
+    }
+  }
+
+  ModelPath path(Model model) {
+    return paths.computeIfAbsent(model.remoteName(), _ -> new ModelPath());
+  }
+
+  List<Site> sites() {
+    return List.copyOf(sites);
+  }
+
+  void add(Site site) {
+    sites.add(site);
+    tickLater();
+  }
+
+  void forget(Site site) {
+    sites.remove(site);
+  }
+
+  void offer(Site site) {
+    StatementContext statement = site.statement();
+    queue.offer(site, statement.job(), statement.user(), statement.id());
+    pumpIn(0);
+  }
+
+  private void tickLater() {
+    if (!ticking && !sites.isEmpty()) {
+      ticking = true;
+      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    tickLater();
+    long now = System.nanoTime();
+    sites.forEach(site -> site.tick(now));
+  }
+
+  private void pumpIn(long nanos) {
+    if (!pumpScheduled) {
+      pumpScheduled = true;
+      loop.schedule(this::pump, nanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void pump() {
+    pumpScheduled = false;
+    int unflushed = 0;
+    while (queue.peek() instanceof Site site) {
+      Step step = serve(site);
+      if (step == Step.WAIT) {
+        break;
+      }
+      if (step == Step.SKIP_SITE) {
+        queue.drop();
+      } else {
+        queue.served();
+        if (++unflushed % REQUESTS_PER_WRITE == 0) {
+          client.flush();
+        }
+      }
+    }
+    client.flush();
+  }
+
+  private Step serve(Site site) {
+    long heaviest = permits.heaviestRequest();
+    Request request = site.take(System.nanoTime(), heaviest);
+    if (request == null) {
+      return Step.SKIP_SITE;
+    }
+    long tokens = Request.tokens(request.prompt, request.texts);
+    if (tokens > heaviest && request.flights.size() == 1 && !request.isOpen()) {
+      String message = "the request has more tokens than the gateway's tokens_per_minute allows";
+      request.flights.getFirst().complete(new Result.Failure(Answer.Reason.INPUT_TOO_LONG, message), site);
+      return Step.SENT;
+    }
+    Target target = targets.get(site.model.kind());
+    Step step = target == null ? Step.SKIP_SITE : send(site, request, tokens, target);
+    if (step != Step.SENT) {
+      site.putBack(request);
+    }
+    if (target == null) {
+      site.fail(missingKey());
+    }
+    return step;
+  }
+
+  private Step send(Site site, Request request, long tokens, Target target) {
+    Account account = site.tenant.account;
+    Amount worstCase = request.worstCase(site.model);
+    if (!account.allowance().covers(worstCase)) {
+      if (!request.isOpen() && account.allowance().need(worstCase)) {
+        account.reportSoon();
+      }
+      return Step.SKIP_SITE;
+    }
+    if (!client.ready(1 + site.sendable())) {
+      return Step.WAIT;
+    }
+    Permits.Permit permit = permits.tryAcquire(tokens);
+    if (permit == null) {
+      pumpIn(Math.max(SHORTEST_SLEEP, permits.nanosUntilRetry(tokens)));
+      return Step.WAIT;
+    }
+    Attempt attempt = new Attempt(request, site, permit, worstCase, outcomes, meters);
+    byte[] body = Requests.body(request.prompt, request.texts, attempt.capField);
+    if (!permit.isValid() || !account.maySend()) {
+      permit.finished();
+      return Step.SKIP_SITE;
+    }
+    if (request.isProbe()) {
+      site.path.probed(attempt.sentAt);
+    }
+    attempt.send(client, target, body);
+    return Step.SENT;
+  }
+
+  private SqlException missingKey() {
+    return new SqlException(
+        SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
+        "gateway \"%s\" needs an API key, but a worker's environment has no usable %s"
+            .formatted(gateway.name(), gateway.apiKeyEnv()));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.lanternfish.calls.wire;
+
+import dev.lanternfish.cluster.Deal;
+import java.nio.ByteBuffer;
+
+/** The SHA-256 of all that shapes an answer. */
+public record CallKey(long first, long second, long third, long fourth) {
+  public static final int BYTES = 32;
+
+  public static CallKey read(ByteBuffer in) {
+    return new CallKey(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+  }
+
+  public ByteBuffer write(ByteBuffer out) {
+    return out.putLong(first).putLong(second).putLong(third).putLong(fourth);
+  }
+
+  public int shard() {
+    return Deal.shardOf(first);
+  }
+
+  // Spelled out because a record's generated methods are slow until they are compiled.
+  @Override
+  public int hashCode() {
+    return (int) second;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof CallKey key
+        && first == key.first
+        && second == key.second
+        && third == key.third
+        && fourth == key.fourth;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.lanternfish.calls.wire;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.gateway.openai.Result;
+import io.airlift.slice.Slice;
+import java.util.List;
+
+/**
+ * A message holds any number of frames. A lane is one caller's traffic for one call site to one
+ * owner, and an id is one ask within a lane.
+ */
+public sealed interface Frame {
+  sealed interface ToOwner extends Frame {}
+
+  sealed interface ToAsker extends Frame {}
+
+  record Open(int lane, StatementContext statement, CallSite site) implements ToOwner {}
+
+  /** The arguments besides the text, for the lane's asks from here on. */
+  record Options(int lane, List<String> options) implements ToOwner {}
+
+  record Ask(int lane, int id, CallKey key, Slice text) implements ToOwner {}
+
+  record Withdraw(int lane, int id) implements ToOwner {}
+
+  /** Wants the ask back, unless its request is at the gateway: its shard has moved. */
+  record Recall(int lane, int id) implements ToOwner {}
+
+  /** Withdraws all the lane's asks. */
+  record Close(int lane) implements ToOwner {}
+
+  record Ping() implements ToOwner {}
+
+  record Answered(int lane, int id, Source source, int queueMillis, Result result)
+      implements ToAsker {}
+
+  /** Gives an ask back. With {@code busy}, the lane should keep fewer open for a while. */
+  record Returned(int lane, int id, boolean busy) implements ToAsker {}
+
+  /** The statement must fail. */
+  record Failed(int lane, SqlException error) implements ToAsker {}
+
+  /** Repeated for as long as the lane's asks wait for a gateway that is down. */
+  record Outage(int lane, String cause) implements ToAsker {}
+
+  record Pong() implements ToAsker {}
+
+  enum Source {
+    /** This ask caused the request. */
+    PAID,
+    /** Another row caused it. */
+    SHARED,
+    /** An earlier statement stored it. */
+    CACHED
+  }
+}

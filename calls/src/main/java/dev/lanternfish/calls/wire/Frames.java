@@ -1,0 +1,160 @@
+package dev.lanternfish.calls.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.net.Topic;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The encoding of frames: a tag, a lane, and the fields in order. */
+public final class Frames {
+  /** The name carries the version, so that nodes of different releases never misread each other. */
+  public static final Topic TOPIC = new Topic("calls-1");
+
+  private enum Tag {
+    OPEN,
+    OPTIONS,
+    ASK,
+    WITHDRAW,
+    RECALL,
+    CLOSE,
+    PING,
+    VALUE,
+    ROW_FAILURE,
+    RETURNED,
+    FAILED,
+    OUTAGE,
+    PONG
+  }
+
+  private static final Tag[] TAGS = Tag.values();
+  private static final Frame.Source[] SOURCES = Frame.Source.values();
+
+  private Frames() {}
+
+  static void write(ByteBuf out, Frame frame) {
+    switch (frame) {
+      case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
+          start(out, Tag.ASK, lane)
+              .writeInt(id)
+              .writeLong(key.first())
+              .writeLong(key.second())
+              .writeLong(key.third())
+              .writeLong(key.fourth())
+              .writeInt(text.length())
+              .writeBytes(text.byteArray(), text.byteArrayOffset(), text.length());
+      case Frame.Answered answered -> answered(out, answered);
+      case Frame.Open(int lane, StatementContext statement, CallSite site) ->
+          bytes(bytes(start(out, Tag.OPEN, lane), Json.write(statement)), Json.write(site));
+      case Frame.Options(int lane, List<String> options) -> {
+        start(out, Tag.OPTIONS, lane).writeInt(options.size());
+        options.forEach(option -> text(out, option));
+      }
+      case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
+      case Frame.Recall(int lane, int id) -> start(out, Tag.RECALL, lane).writeInt(id);
+      case Frame.Close(int lane) -> start(out, Tag.CLOSE, lane);
+      case Frame.Ping() -> start(out, Tag.PING, 0);
+      case Frame.Returned(int lane, int id, boolean busy) ->
+          start(out, Tag.RETURNED, lane).writeInt(id).writeBoolean(busy);
+      case Frame.Failed(int lane, SqlException error) ->
+          text(text(start(out, Tag.FAILED, lane), error.state().name()), "" + error.getMessage());
+      case Frame.Outage(int lane, String cause) -> text(start(out, Tag.OUTAGE, lane), cause);
+      case Frame.Pong() -> start(out, Tag.PONG, 0);
+    }
+  }
+
+  private static void answered(ByteBuf out, Frame.Answered answered) {
+    start(out, answered.result() instanceof Result.Value ? Tag.VALUE : Tag.ROW_FAILURE, answered.lane())
+        .writeInt(answered.id())
+        .writeByte(answered.source().ordinal())
+        .writeInt(answered.queueMillis());
+    switch (answered.result()) {
+      case Result.Value(byte[] value) -> bytes(out, value);
+      case Result.Failure(Answer.Reason reason, String message) ->
+          text(text(out, reason.name()), message);
+    }
+  }
+
+  /** Copies what it reads, so the message may be released. */
+  public static List<Frame> read(ByteBuf message) {
+    List<Frame> frames = new ArrayList<>();
+    while (message.isReadable()) {
+      frames.add(read(TAGS[message.readByte()], message.readInt(), message));
+    }
+    return frames;
+  }
+
+  private static Frame read(Tag tag, int lane, ByteBuf in) {
+    return switch (tag) {
+      case ASK ->
+          new Frame.Ask(
+              lane,
+              in.readInt(),
+              new CallKey(in.readLong(), in.readLong(), in.readLong(), in.readLong()),
+              Slices.wrappedBuffer(bytes(in)));
+      case VALUE, ROW_FAILURE ->
+          new Frame.Answered(
+              lane,
+              in.readInt(),
+              SOURCES[in.readByte()],
+              in.readInt(),
+              tag == Tag.VALUE
+                  ? new Result.Value(bytes(in))
+                  : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in)));
+      case OPEN ->
+          new Frame.Open(
+              lane,
+              Json.read(bytes(in), StatementContext.class),
+              Json.read(bytes(in), CallSite.class));
+      case OPTIONS -> new Frame.Options(lane, texts(in));
+      case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
+      case RECALL -> new Frame.Recall(lane, in.readInt());
+      case CLOSE -> new Frame.Close(lane);
+      case PING -> new Frame.Ping();
+      case RETURNED -> new Frame.Returned(lane, in.readInt(), in.readBoolean());
+      case FAILED -> new Frame.Failed(lane, new SqlException(SqlState.valueOf(text(in)), text(in)));
+      case OUTAGE -> new Frame.Outage(lane, text(in));
+      case PONG -> new Frame.Pong();
+    };
+  }
+
+  private static ByteBuf start(ByteBuf out, Tag tag, int lane) {
+    return out.writeByte(tag.ordinal()).writeInt(lane);
+  }
+
+  private static ByteBuf bytes(ByteBuf out, byte[] bytes) {
+    return out.writeInt(bytes.length).writeBytes(bytes);
+  }
+
+  private static byte[] bytes(ByteBuf in) {
+    byte[] bytes = new byte[in.readInt()];
+    in.readBytes(bytes);
+    return bytes;
+  }
+
+  private static ByteBuf text(ByteBuf out, String text) {
+    return bytes(out, text.getBytes(UTF_8));
+  }
+
+  private static String text(ByteBuf in) {
+    return new String(bytes(in), UTF_8);
+  }
+
+  private static List<String> texts(ByteBuf in) {
+    List<String> texts = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      texts.add(text(in));
+    }
+    return texts;
+  }
+}

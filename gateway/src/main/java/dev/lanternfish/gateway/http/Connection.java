@@ -1,0 +1,36 @@
+package dev.lanternfish.gateway.http;
+
+/** A connection that has finished its handshakes. */
+interface Connection {
+  /** Hears when a connection's room changes. */
+  interface Pool {
+    /** A request has ended, or the gateway allows more streams. */
+    void freed(Connection connection);
+
+    /** A connection that was not writable may be so again. */
+    void unblocked();
+
+    void closed(Connection connection);
+  }
+
+  /** How many more requests the gateway lets it carry. */
+  int freeSlots();
+
+  /** Whether a request written now would go to the wire without waiting behind others. */
+  boolean writable();
+
+  void send(Target target, byte[] body, Exchange exchange);
+
+  void flush();
+
+  /** Looks for arrivals that no event announces, and says whether it must be polled again. */
+  boolean poll();
+
+  /** How long it has carried no request. */
+  long idleNanos(long now);
+
+  /** How long the gateway has left our oldest write unacknowledged. */
+  long silentNanos(long now);
+
+  void close();
+}

@@ -1,0 +1,146 @@
+package dev.lanternfish.gateway.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one request at a time, which has arrived once TCP has acknowledged all of it. */
+final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse>
+    implements Connection {
+  private final Channel channel;
+  private final Pool pool;
+  private @Nullable Exchange current;
+  private ChannelFuture written;
+  private long idleSince = System.nanoTime();
+  private String closeCause = "the gateway closed the connection";
+
+  private Http1Connection(Channel channel, Pool pool) {
+    this.channel = channel;
+    this.pool = pool;
+    written = channel.newSucceededFuture();
+  }
+
+  static Connection install(Channel channel, Pool pool) {
+    Http1Connection connection = new Http1Connection(channel, pool);
+    channel
+        .pipeline()
+        .addLast(new HttpClientCodec(), new HttpObjectAggregator(Reply.MAX_BODY_BYTES), connection);
+    return connection;
+  }
+
+  @Override
+  public int freeSlots() {
+    return current == null && channel.isActive() ? 1 : 0;
+  }
+
+  @Override
+  public boolean writable() {
+    return true;
+  }
+
+  @Override
+  public void send(Target target, byte[] body, Exchange exchange) {
+    current = exchange;
+    exchange.onAbort(this::close);
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.POST,
+            target.path.toString(),
+            Unpooled.wrappedBuffer(body));
+    request
+        .headers()
+        .add(HttpHeaderNames.HOST, target.authority)
+        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    if (target.authorization != null) {
+      request.headers().add(HttpHeaderNames.AUTHORIZATION, target.authorization);
+    }
+    written = channel.write(request);
+  }
+
+  @Override
+  public void flush() {
+    channel.flush();
+  }
+
+  @Override
+  public boolean poll() {
+    if (current == null || current.hasArrived()) {
+      return false;
+    }
+    if (written.isSuccess() && SendQueue.isEmpty(channel)) {
+      current.arrive();
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public long idleNanos(long now) {
+    return current == null ? now - idleSince : 0;
+  }
+
+  /** TCP_USER_TIMEOUT ends a silent connection, and it holds up no other request. */
+  @Override
+  public long silentNanos(long now) {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    Connector.reset(channel);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+    Exchange exchange = current;
+    if (exchange == null || response.decoderResult().isFailure()) {
+      closeCause = "the reply is not valid HTTP/1.1";
+      close();
+      return;
+    }
+    if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+      return;
+    }
+    current = null;
+    idleSince = System.nanoTime();
+    if (written.isSuccess() && HttpUtil.isKeepAlive(response)) {
+      pool.freed(this);
+    } else {
+      close();
+    }
+    byte[] body = ByteBufUtil.getBytes(response.content());
+    exchange.reply(Reply.of(response.status().code(), response.headers()::get, body));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeCause = Connector.describe(cause);
+    close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    pool.closed(this);
+    if (current != null) {
+      current.arrive();
+      current.fail(closeCause);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.lanternfish.gateway.http;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.function.Function;
+import com.google.common.primitives.Doubles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole HTTP response.
+ *
+ * @param retryAfter zero unless the gateway named a wait
+ * @param noRetry whether the gateway sent {@code x-should-retry: false}
+ */
+public record Reply(int status, Duration retryAfter, boolean noRetry, byte[] body) {
+  static final int MAX_BODY_BYTES = 32 << 20;
+  private static final long MAX_RETRY_AFTER_MILLIS = 120_000;
+
+  static Reply of(int status, Function<String, @Nullable CharSequence> headers, byte[] body) {
+    if (status == 200) {
+      return new Reply(status, Duration.ZERO, false, body);
+    }
+    long millis = Math.clamp(retryAfterMillis(headers), 0, MAX_RETRY_AFTER_MILLIS);
+    boolean noRetry = String.valueOf(headers.apply("x-should-retry")).equals("false");
+    return new Reply(status, Duration.ofMillis(millis), noRetry, body);
+  }
+
+  private static long retryAfterMillis(Function<String, @Nullable CharSequence> headers) {
+    Double millis = Doubles.tryParse(String.valueOf(headers.apply("retry-after-ms")));
+    if (millis != null) {
+      return millis.longValue();
+    }
+    CharSequence header = headers.apply("retry-after");
+    if (header == null) {
+      return 0;
+    }
+    Double seconds = Doubles.tryParse(header.toString());
+    if (seconds != null) {
+      return (long) (seconds * 1000);
+    }
+    try {
+      ZonedDateTime date = ZonedDateTime.parse(header, DateTimeFormatter.RFC_1123_DATE_TIME);
+      return Duration.between(Instant.now(), date).toMillis();
+    } catch (DateTimeParseException e) {
+      return 0;
+    }
+  }
+}
