@@ -4,6 +4,7 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
+import java.util.function.ToDoubleFunction;
 
 /** What the rest of a node sees of the model calls. */
 public interface ModelCalls {
@@ -18,6 +19,14 @@ public interface ModelCalls {
    * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
    */
   StatementCalls open(StatementContext statement, CallStats alreadySpent, long maxHedgesPerSite);
+
+  /**
+   * Makes the statements that a user has open on this coordinator share one limit. It binds those
+   * that have a budget of their own, so give each the user's remainder as its max_model_cost.
+   *
+   * @param costLeft what a user may still spend, not counting those open statements; must not block
+   */
+  void limitUsers(ToDoubleFunction<String> costLeft);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(Model retired);

@@ -6,10 +6,10 @@ import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -81,7 +81,8 @@ final class GroupReduction {
       } else if (level == MOST_LEVELS) {
         result.complete(
             new Answer.RowFailure(
-                Answer.Reason.INPUT_TOO_LONG, "the model's context cannot hold two of its answers"));
+                Answer.Reason.INPUT_TOO_LONG,
+                "the model's context cannot hold two of its answers"));
       } else {
         chunk(partials);
         partials.clear();

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The keeper's deals, less the owners that this node has just lost. Their shards go where the keeper
- * will deal them, so nothing moves twice.
+ * The keeper's deals, less the owners that this node has just lost. Their shards go where the
+ * keeper will deal them, so nothing moves twice.
  */
 final class Routes {
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);

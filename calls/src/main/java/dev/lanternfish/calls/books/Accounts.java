@@ -104,7 +104,10 @@ public final class Accounts {
       return;
     }
     awaited.add(coordinator);
-    rpc.call(member.get().peer(), Reports.REPORT, new Reports(++sequence, List.copyOf(sent.values())))
+    rpc.call(
+            member.get().peer(),
+            Reports.REPORT,
+            new Reports(++sequence, List.copyOf(sent.values())))
         .whenCompleteAsync(
             (grants, failure) -> {
               awaited.remove(coordinator);

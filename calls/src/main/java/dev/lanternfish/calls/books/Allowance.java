@@ -53,7 +53,9 @@ public final class Allowance {
     return open > 0 || stuckOn != null;
   }
 
-  /** Gives back at once what so many waiting requests will not need, and asks for what they will. */
+  /**
+   * Gives back at once what so many waiting requests will not need, and asks for what they will.
+   */
   Reports.Claim claim(long waiting) {
     Amount committed = committed();
     if (waiting == 0) {

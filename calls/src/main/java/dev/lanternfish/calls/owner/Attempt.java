@@ -113,7 +113,9 @@ final class Attempt implements Exchange.Listener {
     outcomes.handle(this, new Outcome.Throttled(Duration.ZERO));
   }
 
-  /** A stream can be reset while its bytes are still on their way, and the permit waits for them. */
+  /**
+   * A stream can be reset while its bytes are still on their way, and the permit waits for them.
+   */
   private void end(long inputTokens, long outputTokens) {
     ended = true;
     if (arrived) {

@@ -152,7 +152,10 @@ final class Dispatcher {
     long tokens = Request.tokens(request.prompt, request.texts);
     if (tokens > heaviest && request.flights.size() == 1 && !request.isOpen()) {
       String message = "the request has more tokens than the gateway's tokens_per_minute allows";
-      request.flights.getFirst().complete(new Result.Failure(Answer.Reason.INPUT_TOO_LONG, message), site);
+      request
+          .flights
+          .getFirst()
+          .complete(new Result.Failure(Answer.Reason.INPUT_TOO_LONG, message), site);
       return Step.SENT;
     }
     Target target = targets.get(site.model.kind());

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A dispatcher for each gateway in use, and a watch on whether it can be reached. An altered gateway
- * gets a new one, and shares its permits with the old one while statements still use that.
+ * A dispatcher for each gateway in use, and a watch on whether it can be reached. An altered
+ * gateway gets a new one, and shares its permits with the old one while statements still use that.
  */
 final class Gateways {
   private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
@@ -56,7 +56,8 @@ final class Gateways {
             gateway.timeout(),
             gateway.http());
     for (Watch watch : List.copyOf(watches.values())) {
-      boolean replaced = watch.gateway.name().equals(gateway.name()) && !watch.gateway.equals(endpoint);
+      boolean replaced =
+          watch.gateway.name().equals(gateway.name()) && !watch.gateway.equals(endpoint);
       if (replaced && watch.dispatcher.sites().isEmpty()) {
         watch.close();
       }

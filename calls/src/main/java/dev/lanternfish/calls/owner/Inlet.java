@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not. */
+/**
+ * The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not.
+ */
 final class Inlet {
   final int lane;
   final StatementContext statement;

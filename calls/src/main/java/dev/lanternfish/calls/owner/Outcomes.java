@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** Decides what becomes of a request's flights: a result, a retry, a split, or a failed statement. */
+/**
+ * Decides what becomes of a request's flights: a result, a retry, a split, or a failed statement.
+ */
 final class Outcomes {
   private static final int MOST_ATTEMPTS = 6;
   private static final int MOST_OVERSIZED = 3;
@@ -176,7 +178,8 @@ final class Outcomes {
     request.close();
     request.flights.forEach(Flight::unsent);
     long backoff = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << doublings);
-    long millis = retryAfter.toMillis() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
+    long millis =
+        retryAfter.toMillis() + ThreadLocalRandom.current().nextLong(backoff / 2, backoff);
     List<Flight> flights = request.flights.reversed();
     loop.schedule(() -> flights.forEach(Flight::requeue), millis, TimeUnit.MILLISECONDS);
   }

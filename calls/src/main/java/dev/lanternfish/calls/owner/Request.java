@@ -68,7 +68,9 @@ final class Request {
     if (isOpen()) {
       return Tally.Purpose.HEDGE;
     }
-    return isProbe() || flights.getFirst().wasEverSent() ? Tally.Purpose.RETRY : Tally.Purpose.FIRST;
+    return isProbe() || flights.getFirst().wasEverSent()
+        ? Tally.Purpose.RETRY
+        : Tally.Purpose.FIRST;
   }
 
   /** A request that has straggled once is hedged sooner again: so few do that it costs little. */

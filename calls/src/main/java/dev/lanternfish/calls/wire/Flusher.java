@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when gathered frames go out. Waking a thread on each of two nodes costs more than a row
  * does, so frames wait for company, unless they are a large part of what their lane has open. A
- * small query is then never delayed much, and a job is not delayed at all: its queue hides the wait.
+ * small query is then never delayed much, and a job is not delayed at all: its queue hides the
+ * wait.
  */
 public final class Flusher {
   private static final long LINGER_MILLIS = 50;

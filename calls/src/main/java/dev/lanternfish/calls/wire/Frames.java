@@ -74,7 +74,10 @@ public final class Frames {
   }
 
   private static void answered(ByteBuf out, Frame.Answered answered) {
-    start(out, answered.result() instanceof Result.Value ? Tag.VALUE : Tag.ROW_FAILURE, answered.lane())
+    start(
+            out,
+            answered.result() instanceof Result.Value ? Tag.VALUE : Tag.ROW_FAILURE,
+            answered.lane())
         .writeInt(answered.id())
         .writeByte(answered.source().ordinal())
         .writeInt(answered.queueMillis());

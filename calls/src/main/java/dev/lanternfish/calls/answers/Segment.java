@@ -1,0 +1,163 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.CRC32C;
+
+/**
+ * A file of answers in the store, sorted by shard so that an owner reads only its own. It starts
+ * with a magic number and version, and the offset of each shard and of the end. An entry is its
+ * length, a CRC-32C, its key and the stored answer.
+ */
+final class Segment {
+  private static final int MAGIC_AND_VERSION = 0x4C464101;
+  private static final int INDEX_BYTES = (Deal.SHARDS + 2) * Integer.BYTES;
+  private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Reading through a gap this small is quicker than another request. */
+  private static final int BRIDGED_BYTES = 256 << 10;
+
+  /** Names sort by age, and say when the last answer in the file expires. */
+  record Name(long createdAtMillis, long expiresAtMillis, long nonce) {
+    static Name of(List<Entry> entries) {
+      return new Name(
+          entries.stream().mapToLong(entry -> entry.stored().storedAtMillis()).max().orElse(0),
+          entries.stream().mapToLong(entry -> entry.stored().expiresAtMillis()).max().orElse(0),
+          ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+    }
+
+    static Optional<Name> parse(String key) {
+      List<Long> parts =
+          Splitter.on('-')
+              .splitToStream(key.substring(key.lastIndexOf('/') + 1))
+              .map(Longs::tryParse)
+              .toList();
+      return parts.size() == 3 && !parts.contains(null)
+          ? Optional.of(new Name(parts.get(0), parts.get(1), parts.get(2)))
+          : Optional.empty();
+    }
+
+    @Override
+    public String toString() {
+      return createdAtMillis + "-" + expiresAtMillis + "-" + nonce;
+    }
+  }
+
+  /**
+   * @param exhausted the shards that were asked for, and those that the file does not have
+   */
+  record Contents(List<Entry> entries, BitSet exhausted) {}
+
+  private Segment() {}
+
+  static BitSet allShards() {
+    BitSet all = new BitSet();
+    all.set(0, Deal.SHARDS);
+    return all;
+  }
+
+  static byte[] encode(List<Entry> entries) {
+    List<Entry> sorted = new ArrayList<>(entries);
+    sorted.sort(Comparator.comparingInt(entry -> entry.key().shard()));
+    List<byte[]> values = sorted.stream().map(entry -> entry.stored().encode()).toList();
+    int size =
+        values.stream().mapToInt(value -> ENTRY_HEADER_BYTES + CallKey.BYTES + value.length).sum();
+    ByteBuffer out =
+        ByteBuffer.allocate(INDEX_BYTES + size).putInt(MAGIC_AND_VERSION).position(INDEX_BYTES);
+    int next = 0;
+    for (int shard = 0; shard <= Deal.SHARDS; shard++) {
+      out.putInt(slot(shard), out.position());
+      for (; next < sorted.size() && sorted.get(next).key().shard() == shard; next++) {
+        int start = out.position();
+        int length = CallKey.BYTES + values.get(next).length;
+        sorted.get(next).key().write(out.putInt(length).putInt(0)).put(values.get(next));
+        out.putInt(
+            start + Integer.BYTES, checksum(out.array(), start + ENTRY_HEADER_BYTES, length));
+      }
+    }
+    return out.array();
+  }
+
+  /** Leaves out what has expired. */
+  static Contents read(ObjectStore store, Shelf shelf, Name name, BitSet shards, long nowMillis) {
+    String key = shelf.prefix() + name;
+    try (ObjectStore.Reader reader = store.open(key)) {
+      ByteBuffer index = read(reader, 0, INDEX_BYTES);
+      if (index.getInt(0) != MAGIC_AND_VERSION) {
+        throw damaged(key);
+      }
+      BitSet exhausted = (BitSet) shards.clone();
+      List<Entry> entries = new ArrayList<>();
+      int from = INDEX_BYTES;
+      int to = INDEX_BYTES;
+      for (int shard = 0; shard < Deal.SHARDS; shard++) {
+        int start = index.getInt(slot(shard));
+        int end = index.getInt(slot(shard + 1));
+        if (start == end) {
+          exhausted.set(shard);
+        } else if (shards.get(shard)) {
+          if (from == to || start - to > BRIDGED_BYTES) {
+            decode(read(reader, from, to), shelf, key, entries);
+            from = start;
+          }
+          to = end;
+        }
+      }
+      decode(read(reader, from, to), shelf, key, entries);
+      entries.removeIf(
+          entry ->
+              !shards.get(entry.key().shard()) || entry.stored().expiresAtMillis() <= nowMillis);
+      return new Contents(entries, exhausted);
+    }
+  }
+
+  private static ByteBuffer read(ObjectStore.Reader reader, int from, int to) {
+    byte[] bytes = new byte[to - from];
+    if (to > from) {
+      reader.readFully(from, bytes, 0, bytes.length);
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private static void decode(ByteBuffer in, Shelf shelf, String key, List<Entry> entries) {
+    while (in.hasRemaining()) {
+      int length = in.getInt();
+      int checksum = in.getInt();
+      if (length < CallKey.BYTES
+          || length > in.remaining()
+          || checksum != checksum(in.array(), in.position(), length)) {
+        throw damaged(key);
+      }
+      CallKey callKey = CallKey.read(in);
+      byte[] stored = new byte[length - CallKey.BYTES];
+      in.get(stored);
+      entries.add(new Entry(shelf, callKey, Stored.decode(stored)));
+    }
+  }
+
+  private static int slot(int shard) {
+    return (shard + 1) * Integer.BYTES;
+  }
+
+  private static int checksum(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  private static SqlException damaged(String key) {
+    return new SqlException(SqlState.DATA_CORRUPTED, key + " is not a valid segment of answers");
+  }
+}
