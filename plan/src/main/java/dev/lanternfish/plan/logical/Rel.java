@@ -1,5 +1,6 @@
 package dev.lanternfish.plan.logical;
 
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Exclusion;
@@ -137,4 +138,18 @@ public sealed interface Rel {
     EXCEPT_ALL,
     EXCEPT
   }
+
+  /**
+   * As {@link dev.lanternfish.plan.ModelCall}. Only the planner makes it, from the calls in terms.
+   */
+  record Calls(Rel input, List<CallStep> steps, long limit) implements Unary {}
+
+  record CallStep(List<CallValue> calls, @Nullable Term keep) {}
+
+  /**
+   * As {@link dev.lanternfish.plan.Ask}, except that a call that every row needs has the guard
+   * true.
+   */
+  record CallValue(
+      CallSite site, Term guard, List<Term> arguments, Variable answer, Variable error) {}
 }

@@ -1,0 +1,50 @@
+package dev.lanternfish.planner;
+
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.planner.explain.CallReport;
+import dev.lanternfish.planner.explain.PlanText;
+import dev.lanternfish.planner.explain.SiteEstimate;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A plan, and what there is to say about it. */
+public final class PlannedQuery {
+  private final DistributedPlan plan;
+  private final PlanText text;
+  private final CallReport calls;
+
+  PlannedQuery(DistributedPlan plan, PlanText text, CallReport calls) {
+    this.plan = plan;
+    this.text = text;
+    this.calls = calls;
+  }
+
+  public DistributedPlan plan() {
+    return plan;
+  }
+
+  /** The requests expected at the gateways if no answer is stored. */
+  public long estimatedCalls() {
+    return Math.round(calls.sites().stream().mapToDouble(SiteEstimate::requests).sum());
+  }
+
+  public List<String> explain() {
+    return Stream.concat(text.lines(List.of()).stream(), calls.estimated().stream()).toList();
+  }
+
+  public List<String> explainAnalyze(Map<Integer, CallStats> callsBySite) {
+    return explainAnalyze(List.of(), callsBySite);
+  }
+
+  /**
+   * Takes the rows that each node has put out by fragment, and then by position among its root's
+   * descendants.
+   */
+  public List<String> explainAnalyze(
+      List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
+    return Stream.concat(text.lines(rowsByNode).stream(), calls.measured(callsBySite).stream())
+        .toList();
+  }
+}

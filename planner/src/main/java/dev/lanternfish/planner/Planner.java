@@ -1,0 +1,141 @@
+package dev.lanternfish.planner;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.calls.DeferCalls;
+import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.StatisticsSource;
+import dev.lanternfish.planner.explain.CallEstimator;
+import dev.lanternfish.planner.explain.CallReport;
+import dev.lanternfish.planner.explain.PlanText;
+import dev.lanternfish.planner.explain.SiteEstimate;
+import dev.lanternfish.planner.physical.Annotations;
+import dev.lanternfish.planner.physical.PhysicalPlanner;
+import dev.lanternfish.planner.rewrite.FoldConstants;
+import dev.lanternfish.planner.rewrite.LowerAggregates;
+import dev.lanternfish.planner.rewrite.LowerSetOperations;
+import dev.lanternfish.planner.rewrite.LowerValues;
+import dev.lanternfish.planner.rewrite.OrderJoins;
+import dev.lanternfish.planner.rewrite.PruneUnused;
+import dev.lanternfish.planner.rewrite.PushDownFilters;
+import dev.lanternfish.planner.rewrite.PushDownLimits;
+import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
+import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.SubqueriesToJoins;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a bound query so that it makes the fewest model calls, and then so that it moves the fewest
+ * rows.
+ */
+public final class Planner {
+  /** What the planner knows about the data and the cluster. */
+  public interface Environment extends StatisticsSource {
+    int workers();
+  }
+
+  private final Environment environment;
+
+  public Planner(Environment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Plans a query, or the writing of its rows.
+   *
+   * @param rowLimit the rows that the client asks for at first, or {@code Long.MAX_VALUE} for all.
+   *     It may ask for more later.
+   */
+  public PlannedQuery plan(
+      Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
+    boolean readInPart = rowLimit != Long.MAX_VALUE && target == null;
+    List<Assignment> results = new ArrayList<>();
+    for (Term output : query.outputs()) {
+      String name =
+          target != null
+              ? target.columns().get(results.size()).name()
+              : output instanceof Variable variable
+                  ? variable.name()
+                  : "column" + (results.size() + 1);
+      results.add(Assignment.of(name, output));
+    }
+    List<Variable> outputs = results.stream().map(Assignment::variable).toList();
+    Estimator estimator = new Estimator(environment);
+    Rel rel = Rels.compute(query.rel(), results);
+    for (UnaryOperator<Rel> rule : rules(context, estimator, outputs, readInPart)) {
+      rel = rule.apply(rel);
+    }
+    Annotations annotations = new Annotations();
+    List<Fragment> fragments =
+        new PhysicalPlanner(estimator, environment.workers(), annotations)
+            .plan(rel, outputs, target, readInPart);
+    List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
+    DistributedPlan plan =
+        new DistributedPlan(
+            fragments,
+            sites.stream().map(SiteEstimate::site).toList(),
+            limitedSites(rel, readInPart));
+    return new PlannedQuery(
+        plan, new PlanText(plan, annotations, context.timeZone()), new CallReport(sites));
+  }
+
+  private static List<UnaryOperator<Rel>> rules(
+      StatementContext context, Estimator estimator, List<Variable> outputs, boolean readInPart) {
+    UnaryOperator<Rel> prune = rel -> PruneUnused.apply(rel, outputs);
+    return List.of(
+        // Leave fewer kinds of node for the other rules to know.
+        new FoldConstants(context)::apply,
+        LowerValues::apply,
+        LowerSetOperations::apply,
+        LowerAggregates::apply,
+        PushDownLimits::apply,
+        // Filters go down before decorrelation, which copies them with the outer rows.
+        SubqueriesToJoins::apply,
+        prune,
+        PushDownFilters::apply,
+        new Decorrelate(estimator)::apply,
+        PushDownFilters::apply,
+        prune,
+        SplitDistinctAggregates::apply,
+        rel -> OrderJoins.apply(rel, estimator),
+        // The calls take their places last, so no other rule can move work above them.
+        rel -> DeferCalls.apply(rel, readInPart),
+        PushDownFilters::apply,
+        prune,
+        LiftCalls::apply);
+  }
+
+  private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {
+    Set<Integer> sites = new HashSet<>();
+    for (Rel node : Rels.nodes(rel)) {
+      if (node instanceof Rel.Calls calls && (readInPart || isLimited(calls))) {
+        calls.steps().forEach(step -> step.calls().forEach(call -> sites.add(call.site().id())));
+      }
+    }
+    return sites;
+  }
+
+  private static boolean isLimited(Rel rel) {
+    return switch (rel) {
+      case Rel.Limit limit when limit.count() != Limit.ALL -> true;
+      case Rel.Calls calls when calls.limit() != Limit.ALL -> true;
+      case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
+      default -> false;
+    };
+  }
+}

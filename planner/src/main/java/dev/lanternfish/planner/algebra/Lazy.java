@@ -1,0 +1,134 @@
+package dev.lanternfish.planner.algebra;
+
+import com.google.common.collect.ImmutableList;
+import dev.lanternfish.core.expr.Expr.Form;
+import dev.lanternfish.plan.logical.Term;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Walks a term in the order of lazy evaluation, and tells for each costly part when a row needs it.
+ * Operands of AND and OR that make no model call are moved ahead of those that do.
+ */
+public final class Lazy {
+  /** How much of a condition's value matters. A WHERE clause only asks whether it is true. */
+  public enum Wanted {
+    VALUE,
+    WHETHER_TRUE,
+    WHETHER_FALSE;
+
+    Wanted negated() {
+      return switch (this) {
+        case VALUE -> VALUE;
+        case WHETHER_TRUE -> WHETHER_FALSE;
+        case WHETHER_FALSE -> WHETHER_TRUE;
+      };
+    }
+  }
+
+  /** Gives what is to stand for a costly part. */
+  public interface Replacer {
+    /**
+     * Called once the part's own arguments have been walked.
+     *
+     * @param guard conditions, never NULL, that are all true for a row that needs the part
+     */
+    Term replace(Term part, List<Term> guard);
+  }
+
+  private final Predicate<Term> costly;
+  private final Replacer replacer;
+
+  public Lazy(Predicate<Term> costly, Replacer replacer) {
+    this.costly = costly;
+    this.replacer = replacer;
+  }
+
+  public Term walk(Term term, Wanted wanted) {
+    return walk(term, wanted, List.of());
+  }
+
+  private Term walk(Term term, Wanted wanted, List<Term> guard) {
+    if (!Terms.anyPart(term, costly)) {
+      return term;
+    }
+    if (term instanceof Term.Special special) {
+      switch (special.form()) {
+        case AND -> {
+          return connective(special, wanted, guard, false);
+        }
+        case OR -> {
+          return connective(special, wanted, guard, true);
+        }
+        case NOT -> {
+          return special.mapArguments(operand -> walk(operand, wanted.negated(), guard));
+        }
+        case CASE -> {
+          return cases(special, wanted, guard);
+        }
+        case COALESCE -> {
+          return coalesce(special, wanted, guard);
+        }
+        default -> {}
+      }
+    }
+    Term walked = term.mapArguments(argument -> walk(argument, Wanted.VALUE, guard));
+    return costly.test(term) ? replacer.replace(walked, guard) : walked;
+  }
+
+  /** AND, or with {@code or} its mirror image. */
+  private Term connective(Term.Special term, Wanted wanted, List<Term> guard, boolean or) {
+    boolean nullDecides = wanted == (or ? Wanted.WHETHER_FALSE : Wanted.WHETHER_TRUE);
+    List<Term> walked = new ArrayList<>();
+    List<Term> undecided = guard;
+    for (Term operand :
+        term.arguments().stream().sorted(Comparator.comparing(Terms::hasCalls)).toList()) {
+      Term value = walk(operand, wanted, undecided);
+      walked.add(value);
+      Term goesOn = or ? Logic.not(value) : value;
+      undecided =
+          with(undecided, nullDecides ? Logic.isTrue(goesOn) : isNotTrue(Logic.not(goesOn)));
+    }
+    return new Term.Special(term.form(), walked, term.type());
+  }
+
+  private Term cases(Term.Special term, Wanted wanted, List<Term> guard) {
+    List<Term> arguments = term.arguments();
+    List<Term> walked = new ArrayList<>();
+    List<Term> undecided = guard;
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      Term condition = walk(arguments.get(i), Wanted.WHETHER_TRUE, undecided);
+      walked.add(condition);
+      walked.add(walk(arguments.get(i + 1), wanted, with(undecided, Logic.isTrue(condition))));
+      undecided = with(undecided, isNotTrue(condition));
+    }
+    walked.add(walk(arguments.getLast(), wanted, undecided));
+    return new Term.Special(Form.CASE, walked, term.type());
+  }
+
+  private Term coalesce(Term.Special term, Wanted wanted, List<Term> guard) {
+    Term tested = Logic.withoutIsTrue(term);
+    if (!tested.equals(term)) {
+      return Logic.isTrue(walk(tested, Wanted.WHETHER_TRUE, guard));
+    }
+    List<Term> arguments = term.arguments();
+    List<Term> walked = new ArrayList<>();
+    List<Term> undecided = guard;
+    for (int i = 0; i < arguments.size(); i++) {
+      walked.add(
+          walk(arguments.get(i), i == arguments.size() - 1 ? wanted : Wanted.VALUE, undecided));
+      undecided = with(undecided, Logic.isNull(walked.getLast()));
+    }
+    return new Term.Special(Form.COALESCE, walked, term.type());
+  }
+
+  private static Term isNotTrue(Term condition) {
+    return Logic.not(Logic.isTrue(condition));
+  }
+
+  private static List<Term> with(List<Term> guard, Term condition) {
+    return ImmutableList.<Term>builder().addAll(guard).add(condition).build();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.lanternfish.planner.algebra;
+
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds one node with its inputs, its terms and the variables that it defines replaced. */
+record NodeMapper(
+    UnaryOperator<Rel> inputs, UnaryOperator<Term> terms, UnaryOperator<Variable> definitions) {
+  Rel map(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan scan ->
+          new Rel.Scan(scan.source(), all(scan.variables(), definitions), scan.positions());
+      case Rel.Rows rows ->
+          new Rel.Rows(
+              all(rows.variables(), definitions), all(rows.rows(), row -> all(row, terms)));
+      case Rel.Join join ->
+          new Rel.Join(
+              join.kind(),
+              inputs.apply(join.left()),
+              inputs.apply(join.right()),
+              terms.apply(join.condition()),
+              optional(join.mark(), definitions));
+      case Rel.SetOperation set ->
+          new Rel.SetOperation(
+              set.kind(),
+              all(
+                  set.branches(),
+                  branch -> new Query(inputs.apply(branch.rel()), all(branch.outputs(), terms))),
+              all(set.variables(), definitions));
+      case Rel.Unary unary -> map(unary, inputs.apply(unary.input()));
+    };
+  }
+
+  private Rel map(Rel.Unary rel, Rel input) {
+    return switch (rel) {
+      case Rel.Filter filter -> new Rel.Filter(input, terms.apply(filter.condition()));
+      case Rel.Compute compute -> new Rel.Compute(input, assignments(compute.assignments()));
+      case Rel.Aggregate aggregate ->
+          new Rel.Aggregate(
+              input, assignments(aggregate.keys()), all(aggregate.calls(), this::aggregate));
+      case Rel.Expand expand ->
+          new Rel.Expand(
+              input,
+              assignments(expand.keys()),
+              expand.sets(),
+              definitions.apply(expand.setIndex()));
+      case Rel.Sort sort -> new Rel.Sort(input, orderings(sort.orderBy()));
+      case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
+      case Rel.Window window ->
+          new Rel.Window(
+              input,
+              all(window.partitionBy(), terms),
+              orderings(window.orderBy()),
+              all(window.calls(), this::window));
+      case Rel.Generate generate ->
+          new Rel.Generate(
+              input,
+              all(generate.functions(), this::generator),
+              optional(generate.ordinal(), definitions),
+              generate.outer());
+      case Rel.Calls calls ->
+          new Rel.Calls(
+              input,
+              all(
+                  calls.steps(),
+                  step ->
+                      new Rel.CallStep(
+                          all(step.calls(), this::call), optional(step.keep(), terms))),
+              calls.limit());
+    };
+  }
+
+  private List<Assignment> assignments(List<Assignment> assignments) {
+    return all(
+        assignments,
+        one -> new Assignment(definitions.apply(one.variable()), terms.apply(one.value())));
+  }
+
+  private List<Ordering> orderings(List<Ordering> orderings) {
+    return all(
+        orderings,
+        one -> new Ordering(terms.apply(one.value()), one.descending(), one.nullsFirst()));
+  }
+
+  private Rel.AggregateValue aggregate(Rel.AggregateValue call) {
+    return new Rel.AggregateValue(
+        definitions.apply(call.variable()),
+        call.function(),
+        all(call.arguments(), terms),
+        call.distinct(),
+        optional(call.filter(), terms),
+        orderings(call.orderBy()));
+  }
+
+  private Rel.WindowValue window(Rel.WindowValue call) {
+    Rel.Frame frame = call.frame();
+    return new Rel.WindowValue(
+        definitions.apply(call.variable()),
+        call.function(),
+        all(call.arguments(), terms),
+        optional(call.filter(), terms),
+        new Rel.Frame(frame.unit(), bound(frame.start()), bound(frame.end()), frame.exclusion()));
+  }
+
+  private Rel.Bound bound(Rel.Bound bound) {
+    return new Rel.Bound(bound.kind(), optional(bound.offset(), terms));
+  }
+
+  private Rel.Generator generator(Rel.Generator generator) {
+    return new Rel.Generator(
+        generator.function(),
+        all(generator.arguments(), terms),
+        all(generator.variables(), definitions));
+  }
+
+  private Rel.CallValue call(Rel.CallValue call) {
+    return new Rel.CallValue(
+        call.site(),
+        terms.apply(call.guard()),
+        all(call.arguments(), terms),
+        definitions.apply(call.answer()),
+        definitions.apply(call.error()));
+  }
+
+  private static <T> List<T> all(List<T> items, UnaryOperator<T> replace) {
+    return items.stream().map(replace).toList();
+  }
+
+  private static <T> @Nullable T optional(@Nullable T item, UnaryOperator<T> replace) {
+    return item == null ? null : replace.apply(item);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.lanternfish.planner.algebra;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Walks and questions about relations. */
+public final class Rels {
+  private Rels() {}
+
+  public static Rel mapInputs(Rel rel, UnaryOperator<Rel> replace) {
+    return new NodeMapper(replace, term -> term, variable -> variable).map(rel);
+  }
+
+  public static Rel withInput(Rel rel, Rel input) {
+    return mapInputs(rel, _ -> input);
+  }
+
+  public static Rel mapTerms(Rel rel, UnaryOperator<Term> replace) {
+    return new NodeMapper(input -> input, replace, variable -> variable).map(rel);
+  }
+
+  public static Rel substitute(Rel rel, Map<Variable, ? extends Term> values) {
+    return mapTerms(rel, term -> Terms.substitute(term, values));
+  }
+
+  /** Rewrites every node, lowest first, in subqueries too. */
+  public static Rel rewrite(Rel rel, UnaryOperator<Rel> rule) {
+    UnaryOperator<Term> inSubqueries = term -> rewriteSubqueries(term, rule);
+    return rule.apply(
+        new NodeMapper(input -> rewrite(input, rule), inSubqueries, variable -> variable).map(rel));
+  }
+
+  private static Term rewriteSubqueries(Term term, UnaryOperator<Rel> rule) {
+    if (!Terms.hasSubquery(term)) {
+      return term;
+    }
+    return Terms.rewrite(
+        term,
+        part ->
+            part instanceof Term.Subquery subquery
+                ? new Term.Subquery(
+                    subquery.kind(),
+                    rewrite(subquery.query(), rule),
+                    rewriteSubqueries(subquery.value(), rule))
+                : part);
+  }
+
+  /**
+   * A copy of a relation without subqueries, which defines variables of its own.
+   *
+   * @param renamed receives each old variable and its copy
+   */
+  public static Rel copy(Rel rel, Map<Variable, Variable> renamed) {
+    Rel withCopiedInputs = mapInputs(rel, input -> copy(input, renamed));
+    defined(rel).forEach(variable -> renamed.put(variable, variable.fresh()));
+    return new NodeMapper(
+            input -> input,
+            term -> Terms.substitute(term, renamed),
+            variable -> requireNonNull(renamed.get(variable)))
+        .map(withCopiedInputs);
+  }
+
+  public static List<Rel> inputs(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan _, Rel.Rows _ -> List.of();
+      case Rel.Unary unary -> List.of(unary.input());
+      case Rel.Join join -> List.of(join.left(), join.right());
+      case Rel.SetOperation set -> set.branches().stream().map(Query::rel).toList();
+    };
+  }
+
+  /** The terms of this node alone. */
+  public static List<Term> terms(Rel rel) {
+    List<Term> terms = new ArrayList<>();
+    mapTerms(rel, recording(terms));
+    return terms;
+  }
+
+  /** The variables that this node alone defines. */
+  public static List<Variable> defined(Rel rel) {
+    List<Variable> defined = new ArrayList<>();
+    new NodeMapper(input -> input, term -> term, recording(defined)).map(rel);
+    return defined;
+  }
+
+  private static <T> UnaryOperator<T> recording(List<T> seen) {
+    return item -> {
+      seen.add(item);
+      return item;
+    };
+  }
+
+  /** The variables that nodes above may use. */
+  public static Set<Variable> variables(Rel rel) {
+    Set<Variable> variables = new LinkedHashSet<>();
+    switch (rel) {
+      case Rel.Aggregate _, Rel.SetOperation _ -> {}
+      case Rel.Join join when !showsRight(join.kind()) -> variables.addAll(variables(join.left()));
+      default -> inputs(rel).forEach(input -> variables.addAll(variables(input)));
+    }
+    variables.addAll(defined(rel));
+    return variables;
+  }
+
+  public static boolean showsRight(Rel.JoinKind kind) {
+    return kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI && kind != Rel.JoinKind.MARK;
+  }
+
+  /** The relation's nodes, parents first, without those of subqueries. */
+  public static List<Rel> nodes(Rel rel) {
+    List<Rel> nodes = new ArrayList<>(List.of(rel));
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.addAll(inputs(nodes.get(i)));
+    }
+    return nodes;
+  }
+
+  /** The variables that a relation takes from outside itself. */
+  public static Set<Variable> free(Rel rel) {
+    List<Rel> nodes = nodes(rel);
+    Set<Variable> free = new LinkedHashSet<>();
+    nodes.forEach(node -> free.addAll(Terms.variables(terms(node))));
+    nodes.forEach(node -> defined(node).forEach(free::remove));
+    return free;
+  }
+
+  public static boolean isLateral(Rel.Join join) {
+    Set<Variable> free = free(join.right());
+    return !free.isEmpty() && !Collections.disjoint(free, variables(join.left()));
+  }
+
+  public static boolean anyTerm(Rel rel, Predicate<Term> test) {
+    return nodes(rel).stream().flatMap(node -> terms(node).stream()).anyMatch(test);
+  }
+
+  /** The order that the relation's rows are sure to have. */
+  public static List<Ordering> order(Rel rel) {
+    return switch (rel) {
+      case Rel.Sort sort -> sort.orderBy();
+      case Rel.Unary unary when keepsOrder(unary) -> order(unary.input());
+      default -> List.of();
+    };
+  }
+
+  public static boolean keepsOrder(Rel rel) {
+    return switch (rel) {
+      case Rel.Compute _, Rel.Filter _, Rel.Generate _, Rel.Limit _, Rel.Calls _ -> true;
+      default -> false;
+    };
+  }
+
+  public static boolean hasExactlyOneRow(Rel rel) {
+    return switch (rel) {
+      case Rel.Rows rows -> rows.rows().size() == 1;
+      case Rel.Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Rel.Compute compute -> hasExactlyOneRow(compute.input());
+      default -> false;
+    };
+  }
+
+  public static boolean hasAtMostOneRow(Rel rel) {
+    return switch (rel) {
+      case Rel.Limit limit -> limit.count() <= 1;
+      case Rel.Filter filter -> hasAtMostOneRow(filter.input());
+      case Rel.Compute compute -> hasAtMostOneRow(compute.input());
+      default -> hasExactlyOneRow(rel);
+    };
+  }
+
+  public static Rel filter(Rel input, List<Term> conjuncts) {
+    Term condition = Logic.and(conjuncts);
+    return condition.equals(Logic.TRUE) ? input : new Rel.Filter(input, condition);
+  }
+
+  public static Rel compute(Rel input, List<Assignment> assignments) {
+    return assignments.isEmpty() ? input : new Rel.Compute(input, assignments);
+  }
+
+  /** A join like this one, of other parts. */
+  public static Rel.Join rejoin(Rel.Join join, Rel left, Rel right, List<Term> conjuncts) {
+    return new Rel.Join(join.kind(), left, right, Logic.and(conjuncts), join.mark());
+  }
+}

@@ -1,0 +1,185 @@
+package dev.lanternfish.planner.algebra;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.Volatility;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Questions about terms. None but {@link #variables} and {@link #hasCalls} looks into subqueries.
+ */
+public final class Terms {
+  /** A term with more parts than this is not copied into the terms that use it. */
+  private static final int MAX_INLINED_PARTS = 200;
+
+  private static final String RAISE_ERROR = "raise_error";
+
+  private Terms() {}
+
+  public static Term nullOf(SqlType type) {
+    return new Term.Literal(type, null);
+  }
+
+  public static Term bigint(long value) {
+    return new Term.Literal(SqlType.BIGINT, value);
+  }
+
+  public static boolean anyPart(Term term, Predicate<Term> test) {
+    if (test.test(term)) {
+      return true;
+    }
+    for (Term argument : term.arguments()) {
+      if (anyPart(argument, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Rewrites every part, innermost first. */
+  public static Term rewrite(Term term, UnaryOperator<Term> rule) {
+    return rule.apply(term.mapArguments(argument -> rewrite(argument, rule)));
+  }
+
+  public static Term substitute(Term term, Map<Variable, ? extends Term> values) {
+    return rewrite(
+        term,
+        part ->
+            part instanceof Variable variable && values.containsKey(variable)
+                ? requireNonNull(values.get(variable))
+                : part);
+  }
+
+  public static Map<Variable, Term> definitions(List<Assignment> assignments) {
+    Map<Variable, Term> definitions = new LinkedHashMap<>();
+    assignments.forEach(assignment -> definitions.put(assignment.variable(), assignment.value()));
+    return definitions;
+  }
+
+  public static Set<Variable> variables(Term term) {
+    return variables(List.of(term));
+  }
+
+  /** The variables that the terms take from outside themselves. */
+  public static Set<Variable> variables(Collection<? extends Term> terms) {
+    Set<Variable> found = new LinkedHashSet<>();
+    terms.forEach(term -> collect(term, found));
+    return found;
+  }
+
+  private static void collect(Term term, Set<Variable> found) {
+    switch (term) {
+      case Variable variable -> found.add(variable);
+      case Term.Subquery subquery ->
+          found.addAll(Rels.free(new Rel.Filter(subquery.query(), subquery.value())));
+      default -> term.arguments().forEach(argument -> collect(argument, found));
+    }
+  }
+
+  public static boolean uses(Term term, Collection<Variable> variables) {
+    return variables(term).stream().anyMatch(variables::contains);
+  }
+
+  public static boolean hasCalls(Term term) {
+    return anyPart(
+        term,
+        part ->
+            part instanceof Term.ModelAnswer
+                || (part instanceof Term.Subquery subquery
+                    && (hasCalls(subquery.value())
+                        || Rels.anyTerm(subquery.query(), Terms::hasCalls))));
+  }
+
+  public static boolean hasSubquery(Term term) {
+    return anyPart(term, Term.Subquery.class::isInstance);
+  }
+
+  /**
+   * Whether two evaluations may differ, as those of {@code random()} and of a sampled answer do.
+   */
+  public static boolean isVolatile(Term term) {
+    return anyPart(
+        term,
+        part ->
+            switch (part) {
+              case Term.Call call -> isVolatileFunction(call);
+              case Term.ModelAnswer call -> call.model().temperature() > 0;
+              default -> false;
+            });
+  }
+
+  /** {@code raise_error} is marked volatile only to keep it from being folded. */
+  public static boolean isVolatileFunction(Term.Call call) {
+    return !call.function().equals(RAISE_ERROR)
+        && Functions.resolve(call.function(), types(call.arguments())).volatility()
+            == Volatility.VOLATILE;
+  }
+
+  public static List<SqlType> types(List<? extends Term> terms) {
+    return terms.stream().map(Term::type).toList();
+  }
+
+  /** Whether a term may stand in for its variable, wherever and however often that is used. */
+  public static boolean canInline(Term term) {
+    return !isVolatile(term) && parts(term) <= MAX_INLINED_PARTS;
+  }
+
+  private static int parts(Term term) {
+    return 1
+        + term.arguments().stream()
+            .filter(part -> !(part instanceof Term.Literal))
+            .mapToInt(Terms::parts)
+            .sum();
+  }
+
+  /** Whether a term divides or parses text, which queries commonly guard with a condition. */
+  public static boolean needsItsGuard(Term term) {
+    return anyPart(
+        term,
+        part ->
+            switch (part) {
+              case Term.Call call ->
+                  call.function().equals(RAISE_ERROR)
+                      || (Set.of("/", "%").contains(call.function())
+                          && !(call.arguments().getLast() instanceof Term.Literal));
+              case Term.Special special ->
+                  special.form() == Expr.Form.CAST
+                      && Equality.isText(special.arguments().getFirst().type())
+                      && !Equality.isText(special.type());
+              default -> false;
+            });
+  }
+
+  /** The term as an expression over a row that has these columns. */
+  public static Expr toExpr(Term term, List<Variable> columns) {
+    List<Expr> arguments =
+        term.arguments().stream().map(argument -> toExpr(argument, columns)).toList();
+    return switch (term) {
+      case Variable variable -> {
+        int index = columns.indexOf(variable);
+        verify(index >= 0, "%s is not among %s", variable, columns);
+        yield new Expr.ColumnRef(index, variable.type());
+      }
+      case Term.Literal literal -> new Expr.Constant(literal.type(), literal.value());
+      case Term.Call call -> new Expr.Call(call.function(), arguments, call.type());
+      case Term.Special special -> new Expr.Special(special.form(), arguments, special.type());
+      case Term.ModelAnswer _, Term.ModelError _, Term.Subquery _ ->
+          throw new IllegalStateException("a model call or subquery was left in an expression");
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lanternfish.planner.calls;
+
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * Moves every model call up to the node that needs its answer, and every model predicate up to the
+ * node that needs its rows. So filters, joins, limits and top-k all come first.
+ *
+ * <p>A deferred call is copied into the terms that use it, so a CASE in an outer query guards a
+ * call written in an inner one. {@link LiftCalls} makes the copies one again.
+ */
+public final class DeferCalls {
+  private DeferCalls() {}
+
+  /**
+   * Defers all that can be, and computes the rest at the top.
+   *
+   * @param readInPart whether the client may stop reading early, as if the query had a LIMIT
+   */
+  public static Rel apply(Rel rel, boolean readInPart) {
+    Deferred deferred = defer(rel);
+    UnaryOperator<Rel> finish = rows -> deferred.over(rows).filtered().defining(_ -> true).rel();
+    return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
+  }
+
+  /** When every sorted row is wanted, asking before the sort lets rows pass a slow call. */
+  private static Rel belowFinalSort(Rel rel, UnaryOperator<Rel> finish) {
+    return switch (rel) {
+      case Rel.Sort sort -> Rels.withInput(sort, finish.apply(sort.input()));
+      case Rel.Compute compute ->
+          belowFinalSort(compute.input(), rows -> finish.apply(Rels.withInput(compute, rows)));
+      default -> finish.apply(rel);
+    };
+  }
+
+  private static Deferred defer(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
+      case Rel.Join join ->
+          new DeferThroughJoin(join, defer(join.left()), defer(join.right())).apply();
+      case Rel.SetOperation union ->
+          DeferThroughUnion.apply(
+              union, union.branches().stream().map(branch -> defer(branch.rel())).toList());
+      case Rel.Unary unary -> {
+        Deferred input = defer(unary.input()).readyFor(Rels.terms(unary));
+        yield through(Rels.mapTerms(unary, input::inline), input);
+      }
+    };
+  }
+
+  private static Deferred through(Rel node, Deferred input) {
+    boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
+    return switch (node) {
+      case Rel.Compute compute -> {
+        Map<Variable, Term> costly = Terms.definitions(compute.assignments());
+        costly.values().removeIf(value -> !Terms.hasCalls(value));
+        List<Assignment> cheap =
+            compute.assignments().stream()
+                .filter(one -> !costly.containsKey(one.variable()))
+                .toList();
+        yield input.over(Rels.compute(input.rel(), cheap)).plus(costly, List.of());
+      }
+      case Rel.Filter filter -> {
+        CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(filter.condition()));
+        yield input
+            .over(Rels.filter(input.rel(), conditions.cheap()))
+            .plus(Map.of(), conditions.costly());
+      }
+      case Rel.Aggregate _ -> Deferred.of(Rels.withInput(node, input.filtered().rel()));
+      case Rel.Sort _ -> under(node, asks ? input.filtered() : input);
+      case Rel.Generate _, Rel.Expand _ ->
+          under(node, (asks ? input.filtered() : input).readyToRepeat());
+      default -> under(node, input.filtered());
+    };
+  }
+
+  private static Deferred under(Rel node, Deferred input) {
+    return input.over(Rels.withInput(node, input.rel()));
+  }
+}

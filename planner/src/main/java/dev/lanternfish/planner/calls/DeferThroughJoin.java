@@ -1,0 +1,135 @@
+package dev.lanternfish.planner.calls;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.subquery.DomainJoin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Defers the calls of a join's sides and of its condition, so that only rows with a partner are
+ * asked about.
+ */
+final class DeferThroughJoin {
+  private final Rel.Join join;
+  private Deferred left;
+  private Deferred right;
+  private final List<Term> conjuncts = new ArrayList<>();
+
+  DeferThroughJoin(Rel.Join join, Deferred left, Deferred right) {
+    this.join = join;
+    this.left = left.readyToRepeat();
+    this.right = right.readyToRepeat();
+  }
+
+  Deferred apply() {
+    conjuncts.addAll(Logic.conjuncts(left.inline(right.inline(join.condition()))));
+    if (join.kind() == JoinKind.FULL) {
+      return full();
+    }
+    computeKeyIfThereIsNoOther();
+    if (join.kind() == JoinKind.INNER) {
+      CostlyConditions conditions = CostlyConditions.of(conjuncts);
+      return left.over(Rels.rejoin(join, left.rel(), right.rel(), conditions.cheap()))
+          .plus(right.values(), right.predicates())
+          .plus(Map.of(), conditions.costly());
+    }
+    right = right.readyToPad();
+    right.predicates().forEach(predicate -> conjuncts.add(Logic.isTrue(predicate)));
+    Rel joined =
+        conjuncts.stream().anyMatch(Terms::hasCalls)
+            ? askAboutPairs()
+            : Rels.rejoin(join, left.rel(), right.rel(), conjuncts);
+    return left.over(joined)
+        .plus(Rels.showsRight(join.kind()) ? right.values() : Map.of(), List.of());
+  }
+
+  /**
+   * With no cheap key, every row of both sides is needed anyway, and hashing the answers beats
+   * trying each pair.
+   */
+  private void computeKeyIfThereIsNoOther() {
+    Set<Variable> leftVariables = Rels.variables(left.rel());
+    Set<Variable> rightVariables = Rels.variables(right.rel());
+    List<Term> keys =
+        conjuncts.stream()
+            .filter(
+                conjunct -> Equality.between(conjunct, leftVariables, rightVariables).isPresent())
+            .toList();
+    boolean pairsAreRows =
+        join.kind() == JoinKind.INNER
+            && (Rels.hasAtMostOneRow(left.rel()) || Rels.hasAtMostOneRow(right.rel()));
+    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !pairsAreRows) {
+      conjuncts.set(conjuncts.indexOf(keys.getFirst()), computeOnSides(keys.getFirst()));
+    }
+  }
+
+  /**
+   * Replaces the largest parts that call a model about one side alone by variables computed on that
+   * side.
+   */
+  private Term computeOnSides(Term term) {
+    if (!Terms.hasCalls(term)) {
+      return term;
+    }
+    Assignment answer = Assignment.of("answer", term);
+    if (!Terms.uses(term, Rels.variables(right.rel()))) {
+      left = left.computing(List.of(answer));
+    } else if (!Terms.uses(term, Rels.variables(left.rel()))) {
+      right = right.computing(List.of(answer));
+    } else {
+      return term.mapArguments(this::computeOnSides);
+    }
+    return answer.variable();
+  }
+
+  private Deferred full() {
+    conjuncts.replaceAll(this::computeOnSides);
+    if (conjuncts.stream().anyMatch(Terms::hasCalls)) {
+      throw SqlException.unsupported("a model call on both sides of a FULL JOIN in its condition");
+    }
+    left = left.filtered().readyToPad();
+    right = right.filtered().readyToPad();
+    return left.over(Rels.rejoin(join, left.rel(), right.rel(), conjuncts))
+        .plus(right.values(), List.of());
+  }
+
+  /**
+   * These joins must know which pairs match before they put out a row. So the condition moves into
+   * the right side, as in a correlated subquery, where it is a filter above the cheap part of the
+   * join.
+   */
+  private Rel askAboutPairs() {
+    Set<Variable> rightVariables = Rels.variables(right.rel());
+    List<Term> inJoin = new ArrayList<>();
+    List<Term> inFilter = new ArrayList<>();
+    List<Term> threeValued = new ArrayList<>();
+    for (Term conjunct : conjuncts) {
+      boolean nullMatters = join.kind() == JoinKind.MARK && !Logic.isTwoValued(conjunct);
+      if (nullMatters) {
+        (Terms.hasCalls(conjunct) ? threeValued : inJoin).add(conjunct);
+      } else {
+        (Terms.hasCalls(conjunct) || Terms.uses(conjunct, rightVariables) ? inFilter : inJoin)
+            .add(Logic.isTrue(conjunct));
+      }
+    }
+    Rel pairs = Rels.filter(right.rel(), inFilter);
+    if (!threeValued.isEmpty()) {
+      Assignment matches = Assignment.of("matches", Logic.and(threeValued));
+      pairs = new Rel.Compute(pairs, List.of(matches));
+      inJoin.add(matches.variable());
+    }
+    Rel.Join lateral = Rels.rejoin(join, left.rel(), pairs, inJoin);
+    return Rels.isLateral(lateral) ? DomainJoin.apply(lateral) : lateral;
+  }
+}

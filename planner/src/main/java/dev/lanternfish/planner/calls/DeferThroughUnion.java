@@ -1,0 +1,110 @@
+package dev.lanternfish.planner.calls;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Defers the calls of the branches of a UNION ALL. Each row gets its branch's number and the
+ * columns that the branch's calls need, and above the union a CASE on that number picks the calls.
+ */
+final class DeferThroughUnion {
+  private final List<List<Term>> outputs = new ArrayList<>();
+  private final List<Variable> columns = new ArrayList<>();
+  private final Map<Variable, Variable> carried = new HashMap<>();
+
+  private DeferThroughUnion(int branches) {
+    IntStream.range(0, branches).forEach(_ -> outputs.add(new ArrayList<>()));
+  }
+
+  static Deferred apply(Rel.SetOperation union, List<Deferred> inputs) {
+    List<Deferred> branches =
+        IntStream.range(0, inputs.size())
+            .mapToObj(i -> inputs.get(i).readyFor(union.branches().get(i).outputs()))
+            .toList();
+    return new DeferThroughUnion(branches.size()).defer(union, branches);
+  }
+
+  private Deferred defer(Rel.SetOperation union, List<Deferred> branches) {
+    Variable number = new Variable("branch", SqlType.BIGINT);
+    addColumn(number, Terms::bigint);
+    Map<Variable, Term> values = new LinkedHashMap<>();
+    for (int i = 0; i < union.variables().size(); i++) {
+      int column = i;
+      Variable variable = union.variables().get(column);
+      List<Term> terms =
+          IntStream.range(0, branches.size())
+              .mapToObj(
+                  branch ->
+                      branches
+                          .get(branch)
+                          .inline(union.branches().get(branch).outputs().get(column)))
+              .toList();
+      List<Term> cases = new ArrayList<>();
+      for (int branch = 0; branch < terms.size(); branch++) {
+        if (Terms.hasCalls(terms.get(branch))) {
+          cases.addAll(
+              List.of(
+                  Logic.compare(number, "=", Terms.bigint(branch)),
+                  carry(terms.get(branch), branch)));
+        }
+      }
+      Variable cheap = cases.isEmpty() ? variable : variable.fresh();
+      addColumn(
+          cheap,
+          branch ->
+              Terms.hasCalls(terms.get(branch))
+                  ? Terms.nullOf(variable.type())
+                  : terms.get(branch));
+      if (!cases.isEmpty()) {
+        cases.add(cheap);
+        values.put(variable, new Term.Special(Expr.Form.CASE, cases, variable.type()));
+      }
+    }
+    List<Term> predicates = new ArrayList<>();
+    for (int branch = 0; branch < branches.size(); branch++) {
+      for (Term predicate : branches.get(branch).predicates()) {
+        predicates.add(
+            Logic.or(
+                List.of(
+                    Logic.compare(number, "<>", Terms.bigint(branch)), carry(predicate, branch))));
+      }
+    }
+    List<Query> queries =
+        IntStream.range(0, branches.size())
+            .mapToObj(branch -> new Query(branches.get(branch).rel(), outputs.get(branch)))
+            .toList();
+    return new Deferred(new Rel.SetOperation(union.kind(), queries, columns), values, predicates);
+  }
+
+  /** One branch's term over columns of the union. */
+  private Term carry(Term term, int owner) {
+    for (Variable variable : Terms.variables(term)) {
+      if (!carried.containsKey(variable)) {
+        Variable column = variable.fresh();
+        carried.put(variable, column);
+        addColumn(column, branch -> branch == owner ? variable : Terms.nullOf(variable.type()));
+      }
+    }
+    return Terms.substitute(term, carried);
+  }
+
+  private void addColumn(Variable column, IntFunction<Term> valueInBranch) {
+    columns.add(column);
+    for (int branch = 0; branch < outputs.size(); branch++) {
+      outputs.get(branch).add(valueInBranch.apply(branch));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.lanternfish.planner.calls;
+
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A relation with its model calls still to be made.
+ *
+ * @param values variables that {@code rel} does not define yet, with the terms that would
+ * @param predicates model predicates that its rows have yet to pass
+ */
+record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
+  static Deferred of(Rel rel) {
+    return new Deferred(rel, Map.of(), List.of());
+  }
+
+  Deferred over(Rel newRel) {
+    return new Deferred(newRel, values, predicates);
+  }
+
+  Deferred plus(Map<Variable, Term> moreValues, List<Term> morePredicates) {
+    Map<Variable, Term> all = new LinkedHashMap<>(values);
+    all.putAll(moreValues);
+    return new Deferred(
+        rel, all, Stream.concat(predicates.stream(), morePredicates.stream()).toList());
+  }
+
+  Term inline(Term term) {
+    return Terms.substitute(term, values);
+  }
+
+  /** Tests the predicates here. */
+  Deferred filtered() {
+    return new Deferred(Rels.filter(rel, predicates), values, List.of());
+  }
+
+  /** Computes these terms here, for the rows that pass the predicates. */
+  Deferred computing(List<Assignment> assignments) {
+    return assignments.isEmpty()
+        ? this
+        : filtered().over(new Rel.Compute(filtered().rel, assignments));
+  }
+
+  /** Stops deferring the variables that pass the test. */
+  Deferred defining(Predicate<Assignment> test) {
+    List<Assignment> now =
+        values.entrySet().stream()
+            .map(value -> new Assignment(value.getKey(), value.getValue()))
+            .filter(test)
+            .toList();
+    Map<Variable, Term> later = new LinkedHashMap<>(values);
+    now.forEach(assignment -> later.remove(assignment.variable()));
+    return new Deferred(rel, later, predicates).computing(now);
+  }
+
+  /**
+   * Ready for {@link #inline} of these terms: what they use and must not be copied is computed
+   * here.
+   */
+  Deferred readyFor(List<Term> terms) {
+    Set<Variable> used = Terms.variables(terms);
+    return defining(value -> used.contains(value.variable()) && !Terms.canInline(value.value()));
+  }
+
+  /** Ready for a node that repeats rows. The copies of a row must share one sample. */
+  Deferred readyToRepeat() {
+    Deferred defined = defining(value -> !Terms.canInline(value.value()));
+    return predicates.stream().anyMatch(Terms::isVolatile) ? defined.filtered() : defined;
+  }
+
+  /**
+   * Ready for an outer join to pad it with NULLs, in which rows the deferred values are NULL too.
+   */
+  Deferred readyToPad() {
+    if (values.isEmpty()) {
+      return this;
+    }
+    Assignment present = Assignment.of("present", Logic.TRUE);
+    Map<Variable, Term> padded = new LinkedHashMap<>(values);
+    padded.replaceAll((_, value) -> Logic.when(present.variable(), value));
+    return new Deferred(new Rel.Compute(rel, List.of(present)), padded, predicates);
+  }
+}

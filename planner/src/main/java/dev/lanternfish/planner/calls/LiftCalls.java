@@ -1,0 +1,110 @@
+package dev.lanternfish.planner.calls;
+
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Takes the model calls out of each node's terms and puts them in a {@link Rel.Calls} node below
+ * it.
+ */
+public final class LiftCalls {
+  private final Map<Term, CallSite> sites = new HashMap<>();
+
+  private LiftCalls() {}
+
+  /**
+   * A relation without calls in its terms.
+   *
+   * @param answers the calls whose answers its rows still carry
+   */
+  private record Lifted(Rel rel, Map<Term, CallChain.Answers> answers) {}
+
+  public static Rel apply(Rel rel) {
+    return new LiftCalls().lift(rel).rel;
+  }
+
+  private Lifted lift(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan _, Rel.Rows _, Rel.SetOperation _ ->
+          new Lifted(Rels.mapInputs(rel, input -> lift(input).rel), Map.of());
+      case Rel.Join join -> liftJoin(join);
+      case Rel.Limit limit -> {
+        Lifted input = lift(limit.input());
+        yield new Lifted(Rels.withInput(limit, withCredits(input.rel, limit)), input.answers);
+      }
+      case Rel.Unary unary -> liftTerms(unary, lift(unary.input()));
+    };
+  }
+
+  private static Rel withCredits(Rel input, Rel.Limit limit) {
+    return input instanceof Rel.Calls calls
+        ? new Rel.Calls(
+            calls.input(), calls.steps(), LongMath.saturatedAdd(limit.offset(), limit.count()))
+        : input;
+  }
+
+  private Lifted liftJoin(Rel.Join join) {
+    Lifted left = lift(join.left());
+    Lifted right = lift(join.right());
+    // A side padded with NULLs has no answers in those rows, and the copies of a row each take
+    // their own sample.
+    Map<Term, CallChain.Answers> answers =
+        new HashMap<>(join.kind() == Rel.JoinKind.FULL ? Map.of() : left.answers);
+    if (join.kind() == Rel.JoinKind.INNER) {
+      answers.putAll(right.answers);
+    }
+    answers.keySet().removeIf(Terms::isVolatile);
+    return new Lifted(Rels.rejoin(join, left.rel, right.rel, List.of(join.condition())), answers);
+  }
+
+  private Lifted liftTerms(Rel.Unary node, Lifted input) {
+    List<Assignment> drawn = new ArrayList<>();
+    Rel steady = Rels.mapTerms(node, term -> Terms.hasCalls(term) ? drawOnce(term, drawn) : term);
+    Rel rows = Rels.compute(input.rel, drawn);
+    CallChain chain =
+        new CallChain(
+            input.answers,
+            call ->
+                sites.computeIfAbsent(
+                    call, _ -> new CallSite(sites.size(), call.function(), call.model())));
+    if (steady instanceof Rel.Filter filter) {
+      CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(filter.condition()));
+      List<Term> cheap = new ArrayList<>(conditions.cheap());
+      conditions.costly().forEach(predicate -> cheap.addAll(chain.keep(predicate)));
+      return new Lifted(chain.over(Rels.filter(rows, cheap)), chain.answers());
+    }
+    Rel answered = Rels.mapTerms(Rels.mapTerms(steady, chain::askUnguarded), chain::ask);
+    return new Lifted(
+        Rels.withInput(answered, chain.over(rows)),
+        node instanceof Rel.Aggregate ? Map.of() : chain.answers());
+  }
+
+  /**
+   * A guard repeats the condition it comes from, so a {@code random()} in one must be drawn
+   * beforehand.
+   */
+  private static Term drawOnce(Term term, List<Assignment> drawn) {
+    return Terms.rewrite(
+        term,
+        part -> {
+          if (part instanceof Term.Call call
+              && Terms.isVolatileFunction(call)
+              && !Terms.hasCalls(call)) {
+            drawn.add(
+                Assignment.of(call.function(), Terms.substitute(call, Terms.definitions(drawn))));
+            return drawn.getLast().variable();
+          }
+          return part;
+        });
+  }
+}

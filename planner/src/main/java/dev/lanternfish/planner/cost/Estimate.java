@@ -1,0 +1,97 @@
+package dev.lanternfish.planner.cost;
+
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a relation is expected to hold. */
+public record Estimate(double rows, Map<Variable, Values> columns) {
+  private static final double FIXED_WIDTH_BYTES = 8;
+  private static final double GUESSED_TEXT_BYTES = 100;
+
+  /**
+   * The values of one column, as its table has them before any filter.
+   *
+   * @param distinct at most; the table's rows if nothing better is known
+   * @param distinctKnown whether {@code distinct} is more than that bound
+   * @param tableRows the rows of the table that the column comes from
+   * @param min NaN if unknown, as is {@code max}
+   */
+  public record Values(
+      double distinct,
+      boolean distinctKnown,
+      double tableRows,
+      double nullFraction,
+      double bytes,
+      double min,
+      double max) {
+    static Values unknown(SqlType type, double rows) {
+      boolean wide =
+          type.layout() == Layout.ARRAY
+              || (type.layout() == Layout.BYTES && type.kind() != Kind.NUMERIC);
+      return new Values(
+          rows,
+          false,
+          rows,
+          0,
+          wide ? GUESSED_TEXT_BYTES : FIXED_WIDTH_BYTES,
+          Double.NaN,
+          Double.NaN);
+    }
+  }
+
+  public Values of(Term term) {
+    Values guess = Values.unknown(term.type(), Math.max(rows, 1));
+    if (term instanceof Variable variable) {
+      return columns.getOrDefault(variable, guess);
+    }
+    if (term instanceof Term.Literal literal) {
+      double bytes =
+          literal.value() == null || guess.bytes == FIXED_WIDTH_BYTES
+              ? FIXED_WIDTH_BYTES
+              : literal.value().toString().length();
+      return new Values(1, true, 1, 0, bytes, Double.NaN, Double.NaN);
+    }
+    List<Values> parts = term.arguments().stream().map(this::of).toList();
+    if (parts.isEmpty()) {
+      return guess;
+    }
+    double tableRows = parts.stream().mapToDouble(Values::tableRows).max().orElseThrow();
+    double distinct =
+        Math.min(
+            parts.stream().mapToDouble(Values::distinct).reduce(1, (a, b) -> a * b),
+            Math.max(tableRows, rows));
+    double bytes =
+        guess.bytes == FIXED_WIDTH_BYTES
+            ? FIXED_WIDTH_BYTES
+            : parts.stream().mapToDouble(Values::bytes).sum();
+    return new Values(distinct, false, tableRows, 0, bytes, Double.NaN, Double.NaN);
+  }
+
+  public double bytes(Collection<Variable> variables) {
+    return rows
+        * Math.max(1, variables.stream().mapToDouble(variable -> of(variable).bytes()).sum());
+  }
+
+  /** How many different combinations the terms have in these rows. */
+  public double distinct(List<Term> terms) {
+    return Math.min(
+        rows, terms.stream().mapToDouble(term -> of(term).distinct()).reduce(1, (a, b) -> a * b));
+  }
+
+  Estimate withRows(double newRows) {
+    return new Estimate(newRows, columns);
+  }
+
+  Estimate with(Map<Variable, Values> more) {
+    Map<Variable, Values> all = new HashMap<>(columns);
+    all.putAll(more);
+    return new Estimate(rows, all);
+  }
+}

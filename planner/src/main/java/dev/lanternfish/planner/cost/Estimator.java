@@ -1,0 +1,219 @@
+package dev.lanternfish.planner.cost;
+
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.TableStatistics;
+import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Estimates the relations of one statement. It asks for each scan's statistics once. */
+public final class Estimator {
+  private static final double GENERATED_ROWS = 10;
+
+  private final StatisticsSource source;
+  private final Map<Scan, TableStatistics> statistics = new HashMap<>();
+  private final IdentityHashMap<Rel, Estimate> estimates = new IdentityHashMap<>();
+
+  public Estimator(StatisticsSource source) {
+    this.source = source;
+  }
+
+  public Estimate of(Rel rel) {
+    Estimate estimate = estimates.get(rel);
+    if (estimate == null) {
+      estimate = withEveryColumn(rel, compute(rel));
+      estimates.put(rel, estimate);
+    }
+    return estimate;
+  }
+
+  private static Estimate withEveryColumn(Rel rel, Estimate estimate) {
+    Map<Variable, Estimate.Values> defined = new HashMap<>();
+    Rels.defined(rel).forEach(variable -> defined.put(variable, estimate.of(variable)));
+    return defined.isEmpty() ? estimate : estimate.with(defined);
+  }
+
+  private Estimate compute(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan scan -> ofScan(scan, Logic.TRUE);
+      case Rel.Rows rows -> new Estimate(rows.rows().size(), Map.of());
+      case Rel.Filter filter ->
+          filtered(
+              filter.input() instanceof Rel.Scan scan
+                  ? ofScan(scan, filter.condition())
+                  : of(filter.input()),
+              filter.condition());
+      case Rel.Compute compute -> assigned(of(compute.input()), compute.assignments());
+      case Rel.Aggregate aggregate -> ofAggregate(aggregate);
+      case Rel.Expand expand ->
+          assigned(of(expand.input()), expand.keys())
+              .withRows(of(expand.input()).rows() * expand.sets().size());
+      case Rel.Join join -> ofJoin(join);
+      case Rel.Limit limit ->
+          of(limit.input())
+              .withRows(
+                  Math.clamp(of(limit.input()).rows() - limit.offset(), 0, (double) limit.count()));
+      case Rel.Generate generate ->
+          of(generate.input())
+              .withRows(
+                  of(generate.input()).rows() * generatedRows(generate.functions().getFirst()));
+      case Rel.SetOperation union -> ofUnion(union);
+      case Rel.Calls calls -> ofCalls(calls);
+      case Rel.Sort sort -> of(sort.input());
+      case Rel.Window window -> of(window.input());
+    };
+  }
+
+  /** The rows in the files that a scan has to read, given the condition above it. */
+  public Estimate ofScan(Rel.Scan scan, Term condition) {
+    TableStatistics table =
+        statistics.computeIfAbsent(pruningScan(scan, condition), source::statistics);
+    Map<Variable, Estimate.Values> columns = new HashMap<>();
+    for (int i = 0; i < scan.variables().size(); i++) {
+      Variable variable = scan.variables().get(i);
+      ColumnStatistics column =
+          table.columns().getOrDefault(scan.positions().get(i), ColumnStatistics.UNKNOWN);
+      columns.put(variable, values(variable.type(), column, Math.max(table.rows(), 1)));
+    }
+    return new Estimate(table.rows(), columns);
+  }
+
+  /** A scan of just the columns that the condition uses, so that pruning others leaves it equal. */
+  private static Scan pruningScan(Rel.Scan scan, Term condition) {
+    Term usable =
+        Logic.and(
+            Logic.conjuncts(condition).stream()
+                .filter(
+                    conjunct ->
+                        !Terms.hasCalls(conjunct)
+                            && !Terms.isVolatile(conjunct)
+                            && scan.variables().containsAll(Terms.variables(conjunct)))
+                .toList());
+    List<Variable> used = List.copyOf(Terms.variables(usable));
+    List<Integer> positions =
+        used.stream()
+            .map(variable -> scan.positions().get(scan.variables().indexOf(variable)))
+            .toList();
+    return new Scan(
+        scan.source(), positions, usable.equals(Logic.TRUE) ? null : Terms.toExpr(usable, used));
+  }
+
+  private static Estimate.Values values(SqlType type, ColumnStatistics column, double rows) {
+    double distinct = column.distinctValues();
+    if (Double.isNaN(distinct) && type.layout() == Layout.LONG) {
+      distinct = column.max() - column.min() + 1;
+    }
+    boolean known = !Double.isNaN(distinct);
+    return new Estimate.Values(
+        known ? Math.clamp(distinct, 1, rows) : rows,
+        known,
+        rows,
+        Double.isNaN(column.nullFraction()) ? 0 : column.nullFraction(),
+        Double.isNaN(column.averageBytes())
+            ? Estimate.Values.unknown(type, rows).bytes()
+            : column.averageBytes(),
+        column.min(),
+        column.max());
+  }
+
+  private static Estimate filtered(Estimate input, Term condition) {
+    return input.withRows(
+        Math.max(input.rows() * Selectivity.of(condition, input), Math.min(input.rows(), 1)));
+  }
+
+  private static Estimate assigned(Estimate input, List<Assignment> assignments) {
+    Map<Variable, Estimate.Values> added = new HashMap<>();
+    assignments.forEach(
+        assignment -> added.put(assignment.variable(), input.of(assignment.value())));
+    return input.with(added);
+  }
+
+  private Estimate ofAggregate(Rel.Aggregate aggregate) {
+    Estimate input = of(aggregate.input());
+    double groups =
+        aggregate.keys().isEmpty()
+            ? 1
+            : input.distinct(aggregate.keys().stream().map(Assignment::value).toList());
+    Map<Variable, Estimate.Values> columns = new HashMap<>();
+    aggregate.keys().forEach(key -> columns.put(key.variable(), input.of(key.value())));
+    for (Rel.AggregateValue call : aggregate.calls()) {
+      if (call.function().endsWith("_agg")) {
+        double bytes =
+            input.of(call.arguments().getFirst()).bytes() * input.rows() / Math.max(groups, 1);
+        columns.put(
+            call.variable(),
+            new Estimate.Values(
+                Math.max(groups, 1), false, Math.max(groups, 1), 0, bytes, Double.NaN, Double.NaN));
+      }
+    }
+    return new Estimate(groups, columns);
+  }
+
+  private Estimate ofJoin(Rel.Join join) {
+    Estimate left = of(join.left());
+    Estimate right = of(join.right());
+    double matchesPerRow =
+        right.rows() * Selectivity.ofJoin(Logic.conjuncts(join.condition()), left, right);
+    double pairs = Math.max(left.rows() * matchesPerRow, 1);
+    double rows =
+        switch (join.kind()) {
+          case INNER -> pairs;
+          case LEFT -> Math.max(pairs, left.rows());
+          case RIGHT -> Math.max(pairs, right.rows());
+          case FULL -> Math.max(pairs, Math.max(left.rows(), right.rows()));
+          case SINGLE, MARK -> left.rows();
+          case SEMI -> Math.min(pairs, left.rows());
+          case ANTI -> left.rows() * Math.max(1 - matchesPerRow, 0.5);
+        };
+    return (Rels.showsRight(join.kind()) ? left.with(right.columns()) : left).withRows(rows);
+  }
+
+  private Estimate ofUnion(Rel.SetOperation union) {
+    double rows = union.branches().stream().mapToDouble(branch -> of(branch.rel()).rows()).sum();
+    Map<Variable, Estimate.Values> columns = new HashMap<>();
+    for (int i = 0; i < union.variables().size(); i++) {
+      double distinct = 0;
+      double bytes = 0;
+      for (Query branch : union.branches()) {
+        Estimate.Values values = of(branch.rel()).of(branch.outputs().get(i));
+        distinct += values.distinct();
+        bytes = Math.max(bytes, values.bytes());
+      }
+      columns.put(
+          union.variables().get(i),
+          new Estimate.Values(
+              distinct, false, Math.max(rows, 1), 0, bytes, Double.NaN, Double.NaN));
+    }
+    return new Estimate(rows, columns);
+  }
+
+  private Estimate ofCalls(Rel.Calls calls) {
+    List<Term> predicates =
+        calls.steps().stream().map(Rel.CallStep::keep).filter(Objects::nonNull).toList();
+    return filtered(of(calls.input()), Logic.and(predicates));
+  }
+
+  private static double generatedRows(Rel.Generator generator) {
+    List<Term> arguments = generator.arguments();
+    if (generator.function().equals("generate_series")
+        && arguments.size() == 2
+        && arguments.get(0) instanceof Term.Literal(_, Long first)
+        && arguments.get(1) instanceof Term.Literal(_, Long last)) {
+      return Math.max(0, last.doubleValue() - first + 1);
+    }
+    return GENERATED_ROWS;
+  }
+}

@@ -1,0 +1,2 @@
+/** Estimates of rows and bytes, from table statistics. */
+package dev.lanternfish.planner.cost;

@@ -1,0 +1,135 @@
+package dev.lanternfish.planner.explain;
+
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Quota;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** The lines of EXPLAIN that say what the model calls cost. */
+public record CallReport(List<SiteEstimate> sites) {
+  public List<String> estimated() {
+    if (sites.isEmpty()) {
+      return List.of("Model calls: none");
+    }
+    List<String> lines =
+        new ArrayList<>(
+            List.of("Estimated model calls, if no answer is stored and no text repeats:"));
+    for (SiteEstimate site : sites) {
+      lines.add(
+          label(site.site())
+              + usage(site.calls(), site.inputTokens(), site.outputTokens(), site.cost()));
+      if (site.neededBy() != null) {
+        lines.add(
+            "     every qualifying row is asked, whatever the LIMIT: "
+                + site.neededBy()
+                + " needs the answers");
+      }
+    }
+    lines.add(
+        "  total: "
+            + usage(
+                sum(sites, SiteEstimate::calls),
+                sum(sites, SiteEstimate::inputTokens),
+                sum(sites, SiteEstimate::outputTokens),
+                sum(sites, SiteEstimate::cost))
+            + ", time at the quota "
+            + duration(secondsAtQuota()));
+    return lines;
+  }
+
+  public List<String> measured(Map<Integer, CallStats> bySite) {
+    if (sites.isEmpty()) {
+      return estimated();
+    }
+    List<String> lines = new ArrayList<>(List.of("Model calls:"));
+    for (SiteEstimate site : sites) {
+      lines.add(
+          label(site.site())
+              + usage(bySite.getOrDefault(site.site().id(), CallStats.ZERO))
+              + ", estimated calls "
+              + NodeText.count(site.calls()));
+    }
+    lines.add(
+        "  total: " + usage(bySite.values().stream().reduce(CallStats.ZERO, CallStats::plus)));
+    return lines;
+  }
+
+  /** Gateways work side by side, each at its tightest limit. */
+  private double secondsAtQuota() {
+    double longest = 0;
+    for (var gateway :
+        sites.stream()
+            .collect(Collectors.groupingBy(site -> site.site().model().gateway().name()))
+            .values()) {
+      Quota quota = gateway.getFirst().site().model().gateway().quota();
+      double requests = sum(gateway, SiteEstimate::requests);
+      double tokens = sum(gateway, site -> site.inputTokens() + site.outputTokens());
+      longest =
+          Collections.max(
+              List.of(
+                  longest,
+                  periods(requests, quota.requestsPerSecond()),
+                  60 * periods(requests, quota.requestsPerMinute()),
+                  60 * periods(tokens, quota.tokensPerMinute())));
+    }
+    return longest;
+  }
+
+  private static double periods(double amount, long limit) {
+    return limit == Quota.NONE ? 0 : amount / limit;
+  }
+
+  private static double sum(List<SiteEstimate> sites, ToDoubleFunction<SiteEstimate> figure) {
+    return sites.stream().mapToDouble(figure).sum();
+  }
+
+  private static String label(CallSite site) {
+    return "  #"
+        + site.id()
+        + " "
+        + site.function().sqlName()
+        + " on "
+        + site.model().name()
+        + ": ";
+  }
+
+  private static String usage(CallStats used) {
+    return usage(
+            (double) used.calls(),
+            (double) used.inputTokens(),
+            (double) used.outputTokens(),
+            used.cost())
+        + String.format(
+            Locale.ROOT,
+            ", retries %d, hedges %d, shared %d, cache hits %d",
+            used.retries(),
+            used.hedges(),
+            used.sharedCalls(),
+            used.cacheHits());
+  }
+
+  private static String usage(double calls, double inputTokens, double outputTokens, double cost) {
+    return String.format(
+        Locale.ROOT,
+        "calls %.0f, input tokens %.0f, output tokens %.0f, cost %.4f",
+        calls,
+        inputTokens,
+        outputTokens,
+        cost);
+  }
+
+  private static String duration(double seconds) {
+    if (seconds < 120) {
+      return String.format(Locale.ROOT, "%.1f s", seconds);
+    }
+    return seconds < 7200
+        ? String.format(Locale.ROOT, "%.0f min", seconds / 60)
+        : String.format(Locale.ROOT, "%.1f h", seconds / 3600);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.lanternfish.planner.explain;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.Ask;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Generate;
+import dev.lanternfish.plan.GroupingSets;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.TopK;
+import dev.lanternfish.plan.ValueRows;
+import dev.lanternfish.plan.Window;
+import dev.lanternfish.planner.physical.Annotations;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Describes single plan nodes. */
+record NodeText(Annotations annotations, ZoneId zone) {
+  static String count(double value) {
+    return String.format(Locale.ROOT, "%.0f", value);
+  }
+
+  ExprText over(PlanNode node) {
+    return new ExprText(annotations.columnNames(node), zone);
+  }
+
+  /** The node's heading, and then any lines of detail. */
+  List<String> lines(PlanNode node) {
+    ExprText in = over(node.inputs().isEmpty() ? node : node.inputs().getFirst());
+    List<String> out = annotations.columnNames(node);
+    return switch (node) {
+      case ModelCall call -> modelCall(call, in);
+      case Scan scan ->
+          List.of("Scan " + scan.source().name() + " (" + String.join(", ", out) + ")");
+      case ValueRows _ -> List.of("Values (" + String.join(", ", out) + ")");
+      case Filter filter -> List.of("Filter " + in.of(filter.condition()));
+      case Project project ->
+          List.of(
+              "Project "
+                  + IntStream.range(0, out.size())
+                      .mapToObj(i -> named(out.get(i), in.of(project.expressions().get(i))))
+                      .collect(joining(", ")));
+      case Limit limit ->
+          List.of(
+              "Limit "
+                  + (limit.count() == Limit.ALL ? "ALL" : limit.count())
+                  + (limit.offset() > 0 ? " offset " + limit.offset() : ""));
+      case Sort sort -> List.of("Sort by " + in.order(sort.keys()));
+      case TopK top -> List.of("Top " + top.count() + " by " + in.order(top.keys()));
+      case Aggregate aggregate -> List.of(aggregate(aggregate, in));
+      case GroupingSets sets ->
+          List.of(
+              "GroupingSets "
+                  + sets.sets().stream()
+                      .map(set -> "(" + in.columns(set) + ")")
+                      .collect(joining(", ")));
+      case Join join -> List.of(join(join, in));
+      case Window window ->
+          List.of(
+              "Window "
+                  + window.functions().stream()
+                      .map(
+                          function ->
+                              function.function() + "(" + in.columns(function.arguments()) + ")")
+                      .collect(joining(", "))
+                  + clause(" partition by ", in.columns(window.partitionBy()))
+                  + clause(" order by ", in.order(window.orderBy())));
+      case Generate generate ->
+          List.of(
+              "Generate "
+                  + generate.functions().stream()
+                      .map(
+                          function ->
+                              function.function() + "(" + in.list(function.arguments()) + ")")
+                      .collect(joining(", ")));
+      case TableWrite write -> List.of("Write " + write.target().name());
+      case RemoteSource source ->
+          List.of(
+              source.fragments().size() > 1
+                  ? "Union"
+                  : "Receive" + clause(" merged by ", in.order(source.mergeKeys())));
+    };
+  }
+
+  private static String named(String name, String value) {
+    return name.equals(value) ? name : name + " := " + value;
+  }
+
+  private static String clause(String words, String content) {
+    return content.isEmpty() ? "" : words + content;
+  }
+
+  private static String aggregate(Aggregate aggregate, ExprText in) {
+    boolean fromStates = aggregate.step() == Aggregate.Step.FINAL;
+    String calls =
+        aggregate.calls().stream()
+            .map(
+                call ->
+                    call.function()
+                        + (fromStates
+                            ? ""
+                            : "("
+                                + (call.distinct() ? "DISTINCT " : "")
+                                + in.columns(call.arguments())
+                                + ")"))
+            .collect(joining(", "));
+    return "Aggregate"
+        + (aggregate.step() == Aggregate.Step.SINGLE
+            ? ""
+            : " " + aggregate.step().name().toLowerCase(Locale.ROOT))
+        + clause(" ", calls)
+        + clause(" by ", in.columns(aggregate.keys()));
+  }
+
+  private String join(Join join, ExprText left) {
+    List<String> right = annotations.columnNames(join.right());
+    List<String> conditions = new ArrayList<>();
+    join.keys()
+        .forEach(
+            key ->
+                conditions.add(
+                    left.names().get(key.left())
+                        + (key.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ")
+                        + right.get(key.right())));
+    if (join.residual() != null) {
+      conditions.add("(" + left.followedBy(right).of(join.residual()) + ")");
+    }
+    return (join.keys().isEmpty() ? "NestedLoopJoin " : "HashJoin ")
+        + join.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ')
+        + clause(" on ", String.join(" AND ", conditions));
+  }
+
+  private static List<String> modelCall(ModelCall call, ExprText in) {
+    ExprText wide =
+        in.followedBy(
+            call.asks().stream()
+                .flatMap(ask -> Stream.of("answer#" + ask.site().id(), "error#" + ask.site().id()))
+                .toList());
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "ModelCall"
+            + (call.keepOrder() ? " in order" : "")
+            + (call.limit() == Limit.ALL ? "" : " until " + call.limit() + " rows pass"));
+    for (ModelCall.Step step : call.steps()) {
+      for (Ask ask : step.asks()) {
+        lines.add(
+            "#"
+                + ask.site().id()
+                + " "
+                + ask.site().function().sqlName()
+                + "("
+                + wide.list(ask.arguments())
+                + ")"
+                + (ask.guard() == null ? "" : " when " + wide.of(ask.guard())));
+      }
+      if (step.keep() != null) {
+        lines.add("keep " + wide.of(step.keep()));
+      }
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.lanternfish.planner.explain;
+
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.planner.physical.Annotations;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** Prints a plan as one tree, with each fragment under the node that reads it. */
+public final class PlanText {
+  private final DistributedPlan plan;
+  private final Annotations annotations;
+  private final NodeText nodes;
+
+  public PlanText(DistributedPlan plan, Annotations annotations, ZoneId zone) {
+    this.plan = plan;
+    this.annotations = annotations;
+    this.nodes = new NodeText(annotations, zone);
+  }
+
+  /**
+   * The lines of the tree.
+   *
+   * @param rowsByNode the rows that each node has put out, by fragment and then by position among
+   *     its root's descendants; may be empty
+   */
+  public List<String> lines(List<List<Long>> rowsByNode) {
+    IdentityHashMap<PlanNode, Long> actual = new IdentityHashMap<>();
+    for (int fragment = 0; fragment < rowsByNode.size(); fragment++) {
+      List<PlanNode> inOrder = plan.fragments().get(fragment).root().descendants().toList();
+      for (int i = 0; i < rowsByNode.get(fragment).size(); i++) {
+        actual.put(inOrder.get(i), rowsByNode.get(fragment).get(i));
+      }
+    }
+    List<String> lines = new ArrayList<>();
+    print(plan.root().root(), "", actual, lines);
+    return lines;
+  }
+
+  private void print(
+      PlanNode node, String indent, IdentityHashMap<PlanNode, Long> actual, List<String> lines) {
+    List<String> text = nodes.lines(node);
+    StringJoiner rows = new StringJoiner(", ", "  (", ")").setEmptyValue("");
+    annotations
+        .estimatedRows(node)
+        .ifPresent(estimate -> rows.add("rows ~" + NodeText.count(estimate)));
+    if (actual.containsKey(node)) {
+      rows.add("actual rows " + actual.get(node));
+    }
+    String deeper = indent + "  ";
+    if (node instanceof RemoteSource source) {
+      for (int id : source.fragments()) {
+        Fragment fragment = plan.fragments().get(id);
+        lines.add(indent + text.getFirst() + " " + exchange(fragment));
+        print(fragment.root(), deeper, actual, lines);
+      }
+      return;
+    }
+    lines.add(indent + text.getFirst() + rows);
+    text.stream().skip(1).forEach(detail -> lines.add(deeper + "| " + detail));
+    node.inputs().forEach(input -> print(input, deeper, actual, lines));
+  }
+
+  private String exchange(Fragment sender) {
+    String from =
+        switch (sender.placement()) {
+          case COORDINATOR -> "from the coordinator";
+          case SINGLE -> "from one worker";
+          case WORKERS -> "from the workers";
+        };
+    return from
+        + switch (sender.output().kind()) {
+          case GATHER -> "";
+          case BROADCAST -> ", broadcast";
+          case SPREAD -> ", spread";
+          case HASH ->
+              ", hashed by " + nodes.over(sender.root()).columns(sender.output().columns());
+        };
+  }
+}

@@ -1,0 +1,76 @@
+package dev.lanternfish.planner.explain;
+
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a call site is expected to use if no answer is stored yet.
+ *
+ * @param calls inputs sent
+ * @param requests fewer than the calls where one request carries several
+ * @param neededBy the clause that needs every row's answer, whatever the LIMIT, or null
+ */
+public record SiteEstimate(
+    CallSite site,
+    double calls,
+    double requests,
+    double inputTokens,
+    double outputTokens,
+    @Nullable String neededBy) {
+  private static final double BYTES_PER_TOKEN = 4;
+  private static final double INSTRUCTION_TOKENS = 15;
+  private static final double EMBEDDINGS_PER_REQUEST = 256;
+  private static final double AGGREGATED_TOKENS_PER_CALL = 3000;
+
+  static SiteEstimate of(
+      CallSite site, double rows, double bytesPerRow, @Nullable String neededBy) {
+    ModelFunction function = site.function();
+    double textTokens = Math.ceil(bytesPerRow / BYTES_PER_TOKEN);
+    double parts =
+        function == ModelFunction.AGGREGATE
+            ? Math.ceil(textTokens / AGGREGATED_TOKENS_PER_CALL)
+            : 1;
+    double calls = Math.ceil(rows) * (parts > 1 ? parts + 1 : 1);
+    double instruction =
+        function == ModelFunction.COMPLETE || function == ModelFunction.EMBED
+            ? 0
+            : INSTRUCTION_TOKENS;
+    double answer =
+        switch (function) {
+          case EMBED -> 0;
+          case CLASSIFY, FILTER, SENTIMENT -> 5;
+          case TRANSLATE -> textTokens;
+          case SUMMARIZE, EXTRACT -> 50;
+          case COMPLETE, AGGREGATE -> 150;
+        };
+    int cap = site.model().maxOutputTokens();
+    double requests =
+        Math.ceil(
+            calls
+                / (function == ModelFunction.EMBED
+                    ? EMBEDDINGS_PER_REQUEST
+                    : site.model().packRows()));
+    return new SiteEstimate(
+        site,
+        calls,
+        requests,
+        Math.ceil(rows) * textTokens + requests * instruction,
+        calls * (cap > 0 ? Math.min(cap, answer) : answer),
+        neededBy);
+  }
+
+  SiteEstimate plus(SiteEstimate other) {
+    return new SiteEstimate(
+        site,
+        calls + other.calls,
+        requests + other.requests,
+        inputTokens + other.inputTokens,
+        outputTokens + other.outputTokens,
+        neededBy != null ? neededBy : other.neededBy);
+  }
+
+  double cost() {
+    return site.model().cost((long) inputTokens, (long) outputTokens);
+  }
+}

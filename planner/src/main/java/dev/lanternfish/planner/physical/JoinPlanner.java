@@ -1,0 +1,195 @@
+package dev.lanternfish.planner.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.lanternfish.plan.Fragment.Placement;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Picks a join's keys, which side is held in memory, and how the two sides meet. */
+record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
+  /** Every worker holds a broadcast side, so a larger one is hashed even if that sends more. */
+  private static final double MAX_BROADCAST_BYTES = 64 << 20;
+
+  /** Below this, an exchange's fixed cost outweighs the bytes. */
+  private static final double TRIVIAL_BYTES = 1 << 16;
+
+  private record Side(Flow flow, List<Variable> keys, double bytes) {
+    Side in(Flow moved) {
+      return new Side(moved, keys, bytes);
+    }
+  }
+
+  Flow join(Rel.Join join, Flow leftFlow, Flow rightFlow, Set<Variable> needed) {
+    Set<Variable> leftColumns = Set.copyOf(leftFlow.columns());
+    Set<Variable> rightColumns = Set.copyOf(rightFlow.columns());
+    List<Term> conjuncts = Logic.conjuncts(join.condition());
+    Join.Kind kind = Join.Kind.valueOf(join.kind().name());
+    List<Equality> keys = new ArrayList<>();
+    List<Term> residual = new ArrayList<>();
+    for (Term conjunct : conjuncts) {
+      Optional<Equality> key = Equality.between(conjunct, leftColumns, rightColumns);
+      boolean nullMatters = join.kind() == Rel.JoinKind.MARK && !Logic.isTwoValued(conjunct);
+      if (key.isEmpty() || (nullMatters && conjuncts.size() > 1)) {
+        residual.add(conjunct);
+      } else {
+        keys.add(key.get());
+        kind = nullMatters ? Join.Kind.IN_MARK : kind;
+      }
+    }
+    Set<Variable> kept = Sets.union(needed, Terms.variables(residual));
+    Side left = side(join.left(), leftFlow, kept, keys.stream().map(Equality::left).toList());
+    Side right = side(join.right(), rightFlow, kept, keys.stream().map(Equality::right).toList());
+    Join.Kind swapped = swapped(kind);
+    boolean swap =
+        swapped != null
+            && left.bytes < right.bytes
+            && (kind == Join.Kind.INNER || (!keys.isEmpty() && right.bytes > TRIVIAL_BYTES));
+    List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
+    return swap
+        ? build(requireNonNull(swapped), meet(swapped, right, left), nullsEqual, residual, join)
+        : build(kind, meet(kind, left, right), nullsEqual, residual, join);
+  }
+
+  private Side side(Rel rel, Flow flow, Set<Variable> kept, List<Term> keys) {
+    Operands operands = flows.operands(flow, kept, keys);
+    return new Side(
+        operands.flow(),
+        operands.variables(keys),
+        estimator.of(rel).bytes(operands.flow().columns()));
+  }
+
+  private static Join.@Nullable Kind swapped(Join.Kind kind) {
+    return switch (kind) {
+      case INNER, FULL -> kind;
+      case LEFT -> Join.Kind.RIGHT;
+      case SEMI -> Join.Kind.RIGHT_SEMI;
+      case ANTI -> Join.Kind.RIGHT_ANTI;
+      default -> null;
+    };
+  }
+
+  /** The streamed side and the held one, in one fragment. */
+  private record Sides(Side probe, Side build) {}
+
+  private Sides meet(Join.Kind kind, Side probe, Side build) {
+    boolean hashable = !probe.keys.isEmpty() && kind != Join.Kind.IN_MARK;
+    if (!probe.flow.isDistributed()
+        && (!hashable || !build.flow.isDistributed() || build.bytes <= MAX_BROADCAST_BYTES)) {
+      return inOneTask(probe, build);
+    }
+    // With a copy of the held side in each task, no task knows which of its rows found no partner.
+    boolean canBroadcast =
+        !EnumSet.of(Join.Kind.RIGHT, Join.Kind.FULL, Join.Kind.RIGHT_SEMI, Join.Kind.RIGHT_ANTI)
+            .contains(kind);
+    boolean small =
+        build.bytes <= TRIVIAL_BYTES
+            || (build.bytes <= MAX_BROADCAST_BYTES
+                && build.bytes * (workers - 1) <= probe.bytes
+                && hashedKeys(probe).isEmpty());
+    if (canBroadcast && (small || !hashable)) {
+      return new Sides(
+          probe, build.in(flows.send(build.flow, Partitioning.BROADCAST, Placement.WORKERS)));
+    }
+    if (!hashable) {
+      return inOneTask(probe.in(flows.gather(probe.flow)), build);
+    }
+    List<Integer> hashed =
+        Stream.of(
+                hashedKeys(probe),
+                hashedKeys(build),
+                IntStream.range(0, probe.keys.size()).boxed().toList())
+            .filter(keys -> !keys.isEmpty())
+            .findFirst()
+            .orElseThrow();
+    return new Sides(hashBy(probe, hashed), hashBy(build, hashed));
+  }
+
+  private Sides inOneTask(Side probe, Side build) {
+    boolean together =
+        probe.flow.placement() == build.flow.placement()
+            && !(probe.flow.hasScan() && build.flow.hasScan());
+    return new Sides(
+        probe,
+        together
+            ? build
+            : build.in(flows.send(build.flow, Partitioning.GATHER, probe.flow.placement())));
+  }
+
+  /** Which of the side's keys its rows are already hashed by, in the hash's order, or none. */
+  private static List<Integer> hashedKeys(Side side) {
+    List<Integer> keys = new ArrayList<>();
+    for (Set<Variable> equal : side.flow.hashedOn()) {
+      keys.add(Iterables.indexOf(side.keys, equal::contains));
+    }
+    return keys.contains(-1) ? List.of() : keys;
+  }
+
+  private Side hashBy(Side side, List<Integer> keys) {
+    return hashedKeys(side).equals(keys)
+        ? side
+        : side.in(flows.hash(side.flow, keys.stream().map(side.keys::get).toList()));
+  }
+
+  private Flow build(
+      Join.Kind kind, Sides sides, List<Boolean> nullsEqual, List<Term> residual, Rel.Join join) {
+    Flow probe = sides.probe.flow;
+    Flow build = sides.build.flow;
+    List<Join.Key> keys =
+        IntStream.range(0, nullsEqual.size())
+            .mapToObj(
+                i ->
+                    new Join.Key(
+                        probe.column(sides.probe.keys.get(i)),
+                        build.column(sides.build.keys.get(i)),
+                        nullsEqual.get(i)))
+            .toList();
+    List<Variable> both =
+        Stream.concat(probe.columns().stream(), build.columns().stream()).toList();
+    PlanNode node =
+        new Join(
+            kind,
+            probe.node(),
+            build.node(),
+            keys,
+            residual.isEmpty() ? null : Terms.toExpr(Logic.and(residual), both));
+    List<Variable> columns =
+        switch (kind) {
+          case INNER, LEFT, RIGHT, FULL, SINGLE -> both;
+          case RIGHT_SEMI, RIGHT_ANTI -> build.columns();
+          case SEMI, ANTI, MARK, IN_MARK ->
+              Stream.concat(probe.columns().stream(), Rels.defined(join).stream()).toList();
+        };
+    List<Set<Variable>> hashedOn =
+        switch (kind) {
+          case FULL -> List.of();
+          case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> build.hashedOn();
+          default -> probe.hashedOn();
+        };
+    List<Assignment> equalKeys =
+        IntStream.range(0, kind == Join.Kind.INNER ? keys.size() : 0)
+            .mapToObj(i -> new Assignment(sides.build.keys.get(i), sides.probe.keys.get(i)))
+            .toList();
+    return flows.start(node, columns, probe.placement(), hashedOn).withAliases(equalKeys);
+  }
+}

@@ -1,0 +1,284 @@
+package dev.lanternfish.planner.physical;
+
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.plan.Ask;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Fragment.Placement;
+import dev.lanternfish.plan.Generate;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.SortKey;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.TopK;
+import dev.lanternfish.plan.ValueRows;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans each relation where its rows already are, and adds an exchange only where a node needs one.
+ */
+public final class PhysicalPlanner {
+  /** Up to this many rows, the coordinator is done before workers could be started. */
+  private static final double COORDINATOR_ROWS = 10_000;
+
+  /** A longer top-k is a sort, which can spill. */
+  private static final long MAX_TOP_K = 10_000;
+
+  private final Estimator estimator;
+  private final Annotations annotations;
+  private final FlowBuilder flows;
+  private final JoinPlanner joins;
+  private final AggregatePlanner aggregates;
+  private boolean makesCalls;
+
+  public PhysicalPlanner(Estimator estimator, int workers, Annotations annotations) {
+    this.estimator = estimator;
+    this.annotations = annotations;
+    this.flows = new FlowBuilder(annotations);
+    this.joins = new JoinPlanner(flows, estimator, workers);
+    this.aggregates = new AggregatePlanner(flows);
+  }
+
+  /**
+   * The fragments that give the outputs, or that write them to the target.
+   *
+   * @param readInPart whether the last calls must run on the coordinator, where the client's
+   *     reading paces them
+   */
+  public List<Fragment> plan(
+      Rel rel, List<Variable> outputs, @Nullable WriteTarget target, boolean readInPart) {
+    makesCalls = Rels.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance);
+    Flow result =
+        flows.project(
+            plan(rel, Set.copyOf(outputs), readInPart),
+            outputs.stream().map(output -> new Assignment(output, output)).toList());
+    if (target != null) {
+      Flow rows = spreadIfLarge(result, rel, COORDINATOR_ROWS * 100);
+      result =
+          flows.then(
+              rows,
+              new TableWrite(rows.node(), target),
+              TableWrite.COLUMNS.stream()
+                  .map(column -> new Variable(column.name(), column.type()))
+                  .toList());
+    }
+    return flows.finish(result);
+  }
+
+  /** A flow with those of the needed variables that the relation has, and no others. */
+  private Flow plan(Rel rel, Set<Variable> needed, boolean paced) {
+    Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
+    Flow flow =
+        switch (rel) {
+          case Rel.Scan scan -> scan(scan, Logic.TRUE);
+          case Rel.Rows rows -> values(rows);
+          case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->
+              filter(scan(scan, filter.condition()), filter);
+          case Rel.Limit limit when limit.input() instanceof Rel.Sort sort ->
+              limit(
+                  sort(
+                      sort,
+                      plan(
+                          sort.input(),
+                          Sets.union(below, Terms.variables(Rels.terms(sort))),
+                          false),
+                      needed,
+                      rowsRead(limit)),
+                  limit);
+          case Rel.Join join ->
+              joins.join(
+                  join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
+          case Rel.SetOperation union -> union(union);
+          case Rel.Unary unary -> {
+            boolean pacedBelow =
+                paced
+                    && Rels.keepsOrder(unary)
+                    && !(unary instanceof Rel.Limit limit && limit.offset() > 0);
+            yield over(plan(unary.input(), below, pacedBelow), unary, needed, paced);
+          }
+        };
+    Flow narrowed = flows.compute(flow, needed, List.of());
+    annotations.estimate(flow.node(), estimator.of(rel).rows());
+    if (narrowed.node() instanceof ModelCall) {
+      annotations.estimate(narrowed.node(), estimator.of(rel).rows());
+    }
+    return narrowed;
+  }
+
+  private Flow over(Flow input, Rel.Unary node, Set<Variable> needed, boolean paced) {
+    return switch (node) {
+      case Rel.Filter filter -> filter(input, filter);
+      case Rel.Compute compute -> flows.compute(input, needed, compute.assignments());
+      case Rel.Aggregate aggregate -> aggregates.aggregate(aggregate, input);
+      case Rel.Expand expand -> aggregates.expand(expand, input, needed);
+      case Rel.Window window -> aggregates.window(window, input, needed);
+      case Rel.Sort sort -> sort(sort, input, needed, Limit.ALL);
+      case Rel.Limit limit ->
+          limit(flows.gather(input.isDistributed() ? first(input, rowsRead(limit)) : input), limit);
+      case Rel.Generate generate -> generate(generate, input);
+      case Rel.Calls calls ->
+          calls(
+              calls,
+              paced || calls.limit() != Limit.ALL
+                  ? flows.gather(input)
+                  : spreadIfLarge(input, calls.input(), COORDINATOR_ROWS));
+    };
+  }
+
+  private Flow scan(Rel.Scan scan, Term condition) {
+    Term prunes =
+        Logic.and(
+            Logic.conjuncts(condition).stream()
+                .filter(conjunct -> !Terms.isVolatile(conjunct))
+                .toList());
+    PlanNode node =
+        new Scan(
+            scan.source(),
+            scan.positions(),
+            prunes.equals(Logic.TRUE) ? null : Terms.toExpr(prunes, scan.variables()));
+    double rows = estimator.ofScan(scan, condition).rows();
+    annotations.estimate(node, rows);
+    boolean local =
+        switch (scan.source()) {
+          case ScanSource.Coordinator _ -> true;
+          // Rows wait a long time for calls, and it is the workers that have the memory for that.
+          case ScanSource.Table _ -> rows <= COORDINATOR_ROWS && !makesCalls;
+          case ScanSource.Files _ -> false;
+        };
+    return flows.start(
+        node, scan.variables(), local ? Placement.COORDINATOR : Placement.WORKERS, List.of());
+  }
+
+  private Flow values(Rel.Rows rows) {
+    List<List<Expr>> expressions =
+        rows.rows().stream()
+            .map(row -> row.stream().map(term -> Terms.toExpr(term, List.of())).toList())
+            .toList();
+    return flows.start(
+        new ValueRows(Terms.types(rows.variables()), expressions),
+        rows.variables(),
+        Placement.COORDINATOR,
+        List.of());
+  }
+
+  private Flow filter(Flow input, Rel.Filter filter) {
+    return flows.then(
+        input, new Filter(input.node(), input.expr(filter.condition())), input.columns());
+  }
+
+  private static long rowsRead(Rel.Limit limit) {
+    return LongMath.saturatedAdd(limit.offset(), limit.count());
+  }
+
+  private Flow first(Flow input, long rows) {
+    return rows == Limit.ALL
+        ? input
+        : flows.then(input, new Limit(input.node(), 0, rows), input.columns());
+  }
+
+  private Flow limit(Flow input, Rel.Limit limit) {
+    return flows.then(
+        input, new Limit(input.node(), limit.offset(), limit.count()), input.columns());
+  }
+
+  private Flow sort(Rel.Sort sort, Flow input, Set<Variable> needed, long rowsWanted) {
+    Operands operands = flows.operands(input, needed, Rels.terms(sort));
+    Flow rows = operands.flow();
+    List<SortKey> keys = operands.sortKeys(sort.orderBy());
+    Flow sorted =
+        rowsWanted <= MAX_TOP_K
+            ? flows.then(rows, new TopK(rows.node(), keys, (int) rowsWanted), rows.columns())
+            : flows.then(rows, new Sort(rows.node(), keys), rows.columns());
+    return flows.merge(sorted, keys).withOrder(true);
+  }
+
+  private Flow generate(Rel.Generate generate, Flow input) {
+    List<Generate.Function> functions =
+        generate.functions().stream()
+            .map(
+                function ->
+                    new Generate.Function(
+                        function.function(),
+                        input.exprs(function.arguments()),
+                        Terms.types(function.variables())))
+            .toList();
+    return flows.extend(
+        input,
+        new Generate(input.node(), functions, generate.ordinal() != null, generate.outer()),
+        Rels.defined(generate));
+  }
+
+  private Flow union(Rel.SetOperation union) {
+    List<Flow> branches = new ArrayList<>();
+    for (Query branch : union.branches()) {
+      List<Assignment> outputs =
+          IntStream.range(0, union.variables().size())
+              .mapToObj(i -> new Assignment(union.variables().get(i), branch.outputs().get(i)))
+              .toList();
+      branches.add(
+          flows.project(plan(branch.rel(), Terms.variables(branch.outputs()), false), outputs));
+    }
+    return branches.stream().anyMatch(Flow::isDistributed)
+        ? flows.exchange(branches, Partitioning.SPREAD, List.of(), Placement.WORKERS)
+        : flows.exchange(branches, Partitioning.GATHER, List.of(), Placement.COORDINATOR);
+  }
+
+  private Flow spreadIfLarge(Flow input, Rel rel, double rows) {
+    return input.isDistributed() || input.ordered() || estimator.of(rel).rows() <= rows
+        ? input
+        : flows.send(input, Partitioning.SPREAD, Placement.WORKERS);
+  }
+
+  private Flow calls(Rel.Calls calls, Flow input) {
+    List<Variable> wide =
+        Stream.concat(input.columns().stream(), Rels.defined(calls).stream()).toList();
+    List<ModelCall.Step> steps = new ArrayList<>();
+    for (Rel.CallStep step : calls.steps()) {
+      List<Ask> asks =
+          step.calls().stream()
+              .map(
+                  call ->
+                      new Ask(
+                          call.site(),
+                          call.guard().equals(Logic.TRUE) ? null : Terms.toExpr(call.guard(), wide),
+                          call.arguments().stream()
+                              .map(argument -> Terms.toExpr(argument, wide))
+                              .toList()))
+              .toList();
+      steps.add(
+          new ModelCall.Step(asks, step.keep() == null ? null : Terms.toExpr(step.keep(), wide)));
+    }
+    return flows.then(
+        input,
+        new ModelCall(
+            input.node(),
+            steps,
+            IntStream.range(0, wide.size()).boxed().toList(),
+            input.ordered(),
+            calls.limit()),
+        wide);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.lanternfish.planner.rewrite;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Writes every set operation as UNION ALL of variables, with an aggregate above where it compares
+ * rows.
+ */
+public final class LowerSetOperations {
+  private LowerSetOperations() {}
+
+  public static Rel apply(Rel rel) {
+    return Rels.rewrite(rel, node -> node instanceof Rel.SetOperation set ? lower(set) : node);
+  }
+
+  private static Rel lower(Rel.SetOperation set) {
+    if (set.kind() == Rel.SetKind.UNION_ALL) {
+      return unionAll(set.branches(), set.variables());
+    }
+    List<Assignment> keys =
+        set.variables().stream()
+            .map(variable -> new Assignment(variable, variable.fresh()))
+            .toList();
+    List<Variable> columns =
+        new ArrayList<>(keys.stream().map(key -> (Variable) key.value()).toList());
+    if (set.kind() == Rel.SetKind.UNION) {
+      return new Rel.Aggregate(unionAll(set.branches(), columns), keys, List.of());
+    }
+    Variable fromLeft = new Variable("from_left", SqlType.BOOLEAN);
+    columns.add(fromLeft);
+    Rel both =
+        unionAll(
+            List.of(
+                flagged(set.branches().get(0), Logic.TRUE),
+                flagged(set.branches().get(1), Logic.FALSE)),
+            columns);
+    Variable left = new Variable("left_rows", SqlType.BIGINT);
+    Variable right = new Variable("right_rows", SqlType.BIGINT);
+    Rel counted =
+        new Rel.Aggregate(
+            both, keys, List.of(count(left, fromLeft), count(right, Logic.not(fromLeft))));
+    Term none = Terms.bigint(0);
+    return switch (set.kind()) {
+      case INTERSECT ->
+          Rels.filter(
+              counted, List.of(Logic.compare(left, ">", none), Logic.compare(right, ">", none)));
+      case EXCEPT ->
+          Rels.filter(
+              counted, List.of(Logic.compare(left, ">", none), Logic.compare(right, "=", none)));
+      case INTERSECT_ALL ->
+          repeated(counted, Logic.choose(Logic.compare(left, "<", right), left, right));
+      default -> repeated(counted, new Term.Call("-", List.of(left, right), SqlType.BIGINT));
+    };
+  }
+
+  private static Rel unionAll(List<Query> branches, List<Variable> variables) {
+    List<Query> flat = new ArrayList<>();
+    for (Query branch : branches) {
+      if (branch.rel() instanceof Rel.SetOperation nested
+          && branch.outputs().equals(nested.variables())) {
+        flat.addAll(nested.branches());
+      } else {
+        List<Assignment> outputs =
+            branch.outputs().stream()
+                .map(
+                    output ->
+                        Assignment.of(
+                            output instanceof Variable variable ? variable.name() : "column",
+                            output))
+                .toList();
+        flat.add(
+            new Query(
+                Rels.compute(branch.rel(), outputs),
+                outputs.stream().<Term>map(Assignment::variable).toList()));
+      }
+    }
+    return new Rel.SetOperation(Rel.SetKind.UNION_ALL, flat, variables);
+  }
+
+  private static Query flagged(Query branch, Term flag) {
+    return new Query(
+        branch.rel(), Stream.concat(branch.outputs().stream(), Stream.of(flag)).toList());
+  }
+
+  private static Rel.AggregateValue count(Variable variable, Term filter) {
+    return new Rel.AggregateValue(variable, "count", List.of(), false, filter, List.of());
+  }
+
+  private static Rel repeated(Rel input, Term times) {
+    Rel.Generator series =
+        new Rel.Generator(
+            "generate_series",
+            List.of(Terms.bigint(1), times),
+            List.of(new Variable("copy", SqlType.BIGINT)));
+    return new Rel.Generate(input, List.of(series), null, false);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.lanternfish.planner.rewrite;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves each condition as near the scans as it can go. Conditions with model calls or volatile
+ * functions stay where they are, and the others pass below them.
+ */
+public final class PushDownFilters {
+  private PushDownFilters() {}
+
+  public static Rel apply(Rel rel) {
+    return push(rel, List.of());
+  }
+
+  private static boolean isMovable(Term conjunct) {
+    return !Terms.hasCalls(conjunct) && !Terms.isVolatile(conjunct);
+  }
+
+  private static Rel push(Rel rel, List<Term> conjuncts) {
+    if (conjuncts.stream()
+        .anyMatch(conjunct -> conjunct instanceof Term.Literal && !conjunct.equals(Logic.TRUE))) {
+      return new Rel.Rows(List.copyOf(Rels.variables(rel)), List.of());
+    }
+    return switch (rel) {
+      case Rel.Filter filter -> {
+        List<Term> own = Implications.conjuncts(filter.condition());
+        yield Rels.filter(
+            push(filter.input(), concat(where(own, PushDownFilters::isMovable), conjuncts)),
+            where(own, conjunct -> !isMovable(conjunct)));
+      }
+      case Rel.Join join ->
+          Rels.isLateral(join) ? throughLateral(join, conjuncts) : throughJoin(join, conjuncts);
+      case Rel.SetOperation union -> intoBranches(union, conjuncts);
+      case Rel.Compute compute -> through(compute, conjuncts, compute.assignments(), _ -> true);
+      case Rel.Aggregate aggregate ->
+          through(aggregate, conjuncts, aggregate.keys(), _ -> !aggregate.keys().isEmpty());
+      case Rel.Window window ->
+          through(
+              window,
+              conjuncts,
+              List.of(),
+              conjunct -> window.partitionBy().containsAll(Terms.variables(conjunct)));
+      case Rel.Limit limit -> through(limit, conjuncts, List.of(), _ -> false);
+      case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
+      case Rel.Scan _, Rel.Rows _ -> Rels.filter(rel, conjuncts);
+    };
+  }
+
+  private static Rel through(
+      Rel.Unary node, List<Term> conjuncts, List<Assignment> assignments, Predicate<Term> allowed) {
+    Map<Variable, Term> inlined = Terms.definitions(assignments);
+    inlined.values().removeIf(value -> Terms.hasCalls(value) || !Terms.canInline(value));
+    Set<Variable> defined = new HashSet<>(Rels.defined(node));
+    List<Term> below = new ArrayList<>();
+    List<Term> above = new ArrayList<>();
+    for (Term conjunct : conjuncts) {
+      Term lowered = Terms.substitute(conjunct, inlined);
+      boolean grewTooLarge = !Terms.canInline(lowered) && Terms.uses(conjunct, defined);
+      if (allowed.test(conjunct) && !Terms.uses(lowered, defined) && !grewTooLarge) {
+        below.addAll(Implications.conjuncts(lowered));
+      } else {
+        above.add(conjunct);
+      }
+    }
+    return Rels.filter(Rels.withInput(node, push(node.input(), below)), above);
+  }
+
+  private static Rel intoBranches(Rel.SetOperation union, List<Term> conjuncts) {
+    List<Query> branches = new ArrayList<>();
+    for (Query branch : union.branches()) {
+      Map<Variable, Term> outputs = new HashMap<>();
+      for (int i = 0; i < union.variables().size(); i++) {
+        outputs.put(union.variables().get(i), branch.outputs().get(i));
+      }
+      branches.add(
+          new Query(
+              push(
+                  branch.rel(),
+                  conjuncts.stream().map(conjunct -> Terms.substitute(conjunct, outputs)).toList()),
+              branch.outputs()));
+    }
+    return new Rel.SetOperation(union.kind(), branches, union.variables());
+  }
+
+  private static Rel throughLateral(Rel.Join join, List<Term> conjuncts) {
+    Set<Variable> added = Sets.difference(Rels.variables(join), Rels.variables(join.left()));
+    Rel left = push(join.left(), where(conjuncts, conjunct -> !Terms.uses(conjunct, added)));
+    return Rels.filter(
+        Rels.rejoin(join, left, apply(join.right()), List.of(join.condition())),
+        where(conjuncts, conjunct -> Terms.uses(conjunct, added)));
+  }
+
+  private static Rel throughJoin(Rel.Join join, List<Term> conjuncts) {
+    Set<Variable> left = Rels.variables(join.left());
+    Set<Variable> right = new HashSet<>(Rels.variables(join.right()));
+    right.addAll(Rels.defined(join));
+    JoinKind kind =
+        strengthened(
+            join.kind(),
+            Implications.rejectNulls(conjuncts, left),
+            Implications.rejectNulls(conjuncts, right));
+    if (kind == JoinKind.RIGHT) {
+      return throughJoin(
+          new Rel.Join(JoinKind.LEFT, join.right(), join.left(), join.condition()), conjuncts);
+    }
+    // A mark join tells NULL from false, so only its conditions that are never NULL may move.
+    boolean marks = kind == JoinKind.MARK;
+    List<Term> own =
+        marks ? Logic.conjuncts(join.condition()) : Implications.conjuncts(join.condition());
+    List<Term> toLeft = new ArrayList<>();
+    List<Term> toRight = new ArrayList<>();
+    List<Term> condition = new ArrayList<>();
+    List<Term> above = new ArrayList<>();
+    boolean filtersLeft = kind == JoinKind.INNER || kind == JoinKind.SEMI;
+    for (Term conjunct : kind == JoinKind.INNER ? concat(own, conjuncts) : own) {
+      boolean movable =
+          isMovable(conjunct) && kind != JoinKind.FULL && (!marks || Logic.isTwoValued(conjunct));
+      if (movable && filtersLeft && !Terms.uses(conjunct, right)) {
+        toLeft.add(conjunct);
+      } else if (movable && !Terms.uses(conjunct, left)) {
+        toRight.add(conjunct);
+      } else {
+        condition.add(conjunct);
+      }
+    }
+    if (kind != JoinKind.INNER) {
+      conjuncts.forEach(
+          conjunct ->
+              (kind == JoinKind.FULL || Terms.uses(conjunct, right) ? above : toLeft)
+                  .add(conjunct));
+    }
+    if (kind != JoinKind.FULL && !marks) {
+      List<Term> movable = where(condition, PushDownFilters::isMovable);
+      List<Term> known = concat(toLeft, toRight);
+      toRight.addAll(Implications.about(right, movable, known));
+      if (filtersLeft) {
+        toLeft.addAll(Implications.about(left, movable, known));
+      }
+    }
+    return Rels.filter(
+        new Rel.Join(
+            kind,
+            push(join.left(), toLeft),
+            push(join.right(), toRight),
+            Logic.and(condition),
+            join.mark()),
+        above);
+  }
+
+  /** An outer join need not make the rows that a condition above would drop for their NULLs. */
+  private static JoinKind strengthened(JoinKind kind, boolean leftNeeded, boolean rightNeeded) {
+    return switch (kind) {
+      case LEFT -> rightNeeded ? JoinKind.INNER : kind;
+      case RIGHT -> leftNeeded ? JoinKind.INNER : kind;
+      case FULL ->
+          leftNeeded
+              ? strengthened(JoinKind.LEFT, true, rightNeeded)
+              : rightNeeded ? JoinKind.RIGHT : kind;
+      default -> kind;
+    };
+  }
+
+  private static List<Term> where(List<Term> terms, Predicate<Term> test) {
+    return terms.stream().filter(test).toList();
+  }
+
+  private static List<Term> concat(List<Term> first, List<Term> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.lanternfish.planner.subquery;
+
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.EmptyGroups;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Removes lateral joins, innermost first. Most become plain joins when their correlated conditions
+ * are pulled up. The rest run once for all the distinct outer values, by {@link DomainJoin}.
+ */
+public record Decorrelate(Estimator estimator) {
+  /**
+   * Grouping only the wanted keys pays when the table has this many times more rows than there are
+   * keys.
+   */
+  private static final double WORTHWHILE_REDUCTION = 100;
+
+  public Rel apply(Rel rel) {
+    return Rels.rewrite(
+        rel,
+        node -> node instanceof Rel.Join join && Rels.isLateral(join) ? decorrelate(join) : node);
+  }
+
+  private Rel decorrelate(Rel.Join join) {
+    return graft(join).or(() -> pullUp(join)).orElseGet(() -> DomainJoin.apply(join));
+  }
+
+  /** A set-returning function in FROM needs no join: it runs on the rows to its left. */
+  private static Optional<Rel> graft(Rel.Join join) {
+    if (join.kind() == JoinKind.INNER && growsFromOneRow(join.right())) {
+      return Optional.of(Rels.filter(onto(join.right(), join.left()), List.of(join.condition())));
+    }
+    if (join.kind() == JoinKind.LEFT
+        && join.condition().equals(Logic.TRUE)
+        && join.right() instanceof Rel.Generate generate
+        && generate.input().equals(Rel.ONE_ROW)) {
+      return Optional.of(
+          new Rel.Generate(join.left(), generate.functions(), generate.ordinal(), true));
+    }
+    return Optional.empty();
+  }
+
+  private static boolean growsFromOneRow(Rel rel) {
+    return switch (rel) {
+      case Rel.Generate _, Rel.Compute _, Rel.Filter _ ->
+          growsFromOneRow(((Rel.Unary) rel).input());
+      default -> rel.equals(Rel.ONE_ROW);
+    };
+  }
+
+  private static Rel onto(Rel chain, Rel base) {
+    return chain instanceof Rel.Unary unary
+        ? Rels.withInput(unary, onto(unary.input(), base))
+        : base;
+  }
+
+  private Optional<Rel> pullUp(Rel.Join join) {
+    PullUpConditions pull = new PullUpConditions(Rels.variables(join.left()));
+    if (join.right() instanceof Rel.Aggregate aggregate && aggregate.keys().isEmpty()) {
+      if (join.kind() != JoinKind.LEFT
+          || !join.condition().equals(Logic.TRUE)
+          || wantsFewGroups(join)) {
+        return Optional.empty();
+      }
+      EmptyGroups groups = EmptyGroups.of(aggregate);
+      return pull.throughAggregate(groups.aggregate())
+          .map(
+              pulled ->
+                  Rels.compute(
+                      Rels.rejoin(join, join.left(), pulled.rel(), pulled.conditions()),
+                      groups.counts()));
+    }
+    return pull.from(join.right())
+        .map(
+            pulled -> {
+              Stream<Term> conditions =
+                  pulled.conditions().stream()
+                      .map(
+                          condition ->
+                              join.kind() == JoinKind.MARK ? Logic.isTrue(condition) : condition);
+              return Rels.rejoin(
+                  join,
+                  join.left(),
+                  pulled.rel(),
+                  Stream.concat(conditions, Stream.of(join.condition())).toList());
+            });
+  }
+
+  private boolean wantsFewGroups(Rel.Join join) {
+    Rel keys = Domain.source(join);
+    if (!Domain.isRepeatable(keys)) {
+      return false;
+    }
+    double tableRows =
+        Rels.nodes(join.right()).stream()
+            .filter(Rel.Scan.class::isInstance)
+            .mapToDouble(scan -> estimator.of(scan).rows())
+            .max()
+            .orElse(0);
+    return keys instanceof Rel.Filter
+        && Rels.free(keys).isEmpty()
+        && estimator.of(keys).rows() * WORTHWHILE_REDUCTION < tableRows;
+  }
+}

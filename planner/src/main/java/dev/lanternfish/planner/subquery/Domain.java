@@ -1,0 +1,199 @@
+package dev.lanternfish.planner.subquery;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The distinct values that the right side of a lateral join takes from the left. They come from a
+ * second run of part of the left side, so they may be more than the join meets, but never fewer.
+ */
+final class Domain {
+  private static final Set<String> SAME_FOR_TIES =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+
+  private final List<Variable> outer;
+  private final Rel source;
+
+  /** The join's left side must have been through {@link #withTiesBroken}. */
+  Domain(Rel.Join join) {
+    this.outer = outer(join);
+    this.source = source(join);
+    if (Rels.anyTerm(source, Terms::isVolatile)) {
+      throw SqlException.unsupported(
+          "a subquery of this form that depends on a volatile function or on a model above temperature 0");
+    }
+  }
+
+  /**
+   * Rows in which some variables stand for the outer ones.
+   *
+   * @param values for each outer variable, the one that stands for it
+   */
+  record Bound(Rel rel, Map<Variable, Variable> values) {}
+
+  /** A new copy of the values. */
+  Bound read() {
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Rel copy = Rels.copy(source, renamed);
+    Map<Variable, Variable> values = new LinkedHashMap<>();
+    List<Assignment> keys = new ArrayList<>();
+    for (Variable variable : outer) {
+      keys.add(new Assignment(variable.fresh(), requireNonNull(renamed.get(variable))));
+      values.put(variable, keys.getLast().variable());
+    }
+    return new Bound(new Rel.Aggregate(copy, keys, List.of()), values);
+  }
+
+  List<Variable> outer() {
+    return outer;
+  }
+
+  private static List<Variable> outer(Rel.Join join) {
+    return List.copyOf(Sets.intersection(Rels.free(join.right()), Rels.variables(join.left())));
+  }
+
+  /**
+   * The rows to take the values from: as few as can be if each costs calls, and else those that are
+   * quickest to get.
+   */
+  static Rel source(Rel.Join join) {
+    boolean exact =
+        Rels.anyTerm(join.right(), term -> Terms.hasCalls(term) || Terms.needsItsGuard(term));
+    Set<Variable> right = Rels.variables(join.right());
+    List<Term> guard =
+        Logic.conjuncts(join.condition()).stream()
+            .filter(conjunct -> !Terms.uses(conjunct, right) && Logic.isTwoValued(conjunct))
+            .toList();
+    return superset(Rels.filter(join.left(), guard), new HashSet<>(outer(join)), exact);
+  }
+
+  private static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {
+    switch (rel) {
+      case Rel.Filter filter -> {
+        List<Term> cheap =
+            Logic.conjuncts(filter.condition()).stream()
+                .filter(
+                    conjunct -> !Terms.isVolatile(conjunct) && (exact || !Terms.hasCalls(conjunct)))
+                .toList();
+        Rel input =
+            superset(
+                filter.input(), exact ? Sets.union(needed, Terms.variables(cheap)) : needed, exact);
+        Set<Variable> lost = Sets.difference(Rels.variables(filter), Rels.variables(input));
+        return Rels.filter(
+            input, cheap.stream().filter(conjunct -> !Terms.uses(conjunct, lost)).toList());
+      }
+      case Rel.Compute compute -> {
+        List<Assignment> used =
+            compute.assignments().stream().filter(one -> needed.contains(one.variable())).toList();
+        Collection<Term> values = Terms.definitions(used).values();
+        return Rels.compute(
+            superset(
+                compute.input(),
+                Sets.union(needed, Terms.variables(values)),
+                exact
+                    || values.stream()
+                        .anyMatch(value -> Terms.needsItsGuard(value) || Terms.hasCalls(value))),
+            used);
+      }
+      case Rel.Join join when join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT -> {
+        Set<Variable> left = Rels.variables(join.left());
+        boolean keepsEveryRow =
+            join.kind() == JoinKind.LEFT
+                || join.kind() == JoinKind.SINGLE
+                || join.kind() == JoinKind.MARK;
+        if ((keepsEveryRow || !exact)
+            && Collections.disjoint(needed, Sets.difference(Rels.variables(join), left))) {
+          return superset(join.left(), needed, exact);
+        }
+        return join.kind() == JoinKind.INNER && !exact && Collections.disjoint(needed, left)
+            ? superset(join.right(), needed, false)
+            : rel;
+      }
+      default -> {
+        return rel;
+      }
+    }
+  }
+
+  /** Whether two runs give the same rows as it stands. */
+  static boolean isRepeatable(Rel rel) {
+    return !Rels.anyTerm(rel, Terms::isVolatile)
+        && Rels.nodes(rel).stream()
+            .noneMatch(node -> node instanceof Rel.Limit || node instanceof Rel.Window);
+  }
+
+  /**
+   * Makes LIMITs and window functions pick the same rows on each run, by ordering ties on all
+   * columns.
+   */
+  static Rel withTiesBroken(Rel rel) {
+    return Rels.rewrite(
+        rel,
+        node ->
+            switch (node) {
+              case Rel.Limit limit -> {
+                Rel input = limit.input() instanceof Rel.Sort sort ? sort.input() : limit.input();
+                List<Ordering> order = total(Rels.order(limit.input()), input);
+                yield order.isEmpty() ? limit : Rels.withInput(limit, new Rel.Sort(input, order));
+              }
+              case Rel.Window window when window.calls().stream().allMatch(Domain::countsRows) ->
+                  new Rel.Window(
+                      window.input(),
+                      window.partitionBy(),
+                      total(window.orderBy(), window.input()),
+                      window.calls());
+              default -> node;
+            });
+  }
+
+  /**
+   * Whether the function goes by positions alone, so that a finer order gives one of its right
+   * answers.
+   */
+  private static boolean countsRows(Rel.WindowValue call) {
+    return Set.of("row_number", "lag", "lead", "ntile").contains(call.function())
+        || (call.frame().unit() == Window.Unit.ROWS
+            && !SAME_FOR_TIES.contains(call.function())
+            && call.frame().exclusion() == Window.Exclusion.NO_OTHERS);
+  }
+
+  private static List<Ordering> total(List<Ordering> order, Rel input) {
+    Set<Variable> answers = new HashSet<>();
+    for (Rel node : Rels.nodes(input).reversed()) {
+      if (node instanceof Rel.Compute compute) {
+        // An answer follows from the other columns, and sorting by it would ask about every row.
+        compute.assignments().stream()
+            .filter(one -> Terms.hasCalls(one.value()) || Terms.uses(one.value(), answers))
+            .forEach(one -> answers.add(one.variable()));
+      }
+    }
+    List<Term> sorted = order.stream().map(Ordering::value).toList();
+    Stream<Ordering> ties =
+        Rels.variables(input).stream()
+            .filter(variable -> !sorted.contains(variable) && !answers.contains(variable))
+            .map(variable -> new Ordering(variable, false, false));
+    return Stream.concat(order.stream(), ties).toList();
+  }
+}

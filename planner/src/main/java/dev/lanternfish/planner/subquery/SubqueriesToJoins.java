@@ -1,0 +1,227 @@
+package dev.lanternfish.planner.subquery;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Lazy;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces each subquery by a variable of a join below its node. The join is lateral if the
+ * subquery is correlated.
+ */
+public final class SubqueriesToJoins {
+  private final Map<Term, Term> replaced = new HashMap<>();
+  private Rel input;
+
+  private SubqueriesToJoins(Rel input) {
+    this.input = input;
+  }
+
+  public static Rel apply(Rel rel) {
+    return Rels.rewrite(rel, SubqueriesToJoins::ofNode);
+  }
+
+  private static Rel ofNode(Rel node) {
+    if (Rels.terms(node).stream().noneMatch(Terms::hasSubquery)) {
+      return node;
+    }
+    if (node instanceof Rel.Join join) {
+      return ofJoin(join);
+    }
+    Rel original = ((Rel.Unary) node).input();
+    SubqueriesToJoins joins = new SubqueriesToJoins(original);
+    Rel result;
+    if (node instanceof Rel.Filter filter) {
+      joins.filter(Logic.conjuncts(filter.condition()));
+      result = joins.input;
+    } else {
+      Rel mapped = Rels.mapTerms(node, term -> joins.replaceAll(term, Lazy.Wanted.VALUE));
+      result = Rels.withInput(mapped, joins.input);
+    }
+    // A join does not keep the order of rows.
+    List<Ordering> order = Rels.keepsOrder(node) ? Rels.order(original) : List.of();
+    return order.isEmpty() ? result : new Rel.Sort(result, order);
+  }
+
+  private static Rel ofJoin(Rel.Join join) {
+    Map<Boolean, List<Term>> withSubquery =
+        Logic.conjuncts(join.condition()).stream()
+            .collect(Collectors.partitioningBy(Terms::hasSubquery));
+    List<Term> plain = withSubquery.getOrDefault(false, List.of());
+    Term nested = Logic.and(withSubquery.getOrDefault(true, List.of()));
+    return switch (join.kind()) {
+      case INNER ->
+          ofNode(new Rel.Filter(Rels.rejoin(join, join.left(), join.right(), plain), nested));
+      case RIGHT ->
+          ofJoin(new Rel.Join(JoinKind.LEFT, join.right(), join.left(), join.condition()));
+      case LEFT -> {
+        if (!Terms.uses(nested, Rels.variables(join.right()))) {
+          SubqueriesToJoins left = new SubqueriesToJoins(join.left());
+          Term condition = left.replaceAll(join.condition(), Lazy.Wanted.WHETHER_TRUE);
+          yield Rels.rejoin(join, left.input, join.right(), List.of(condition));
+        }
+        boolean lateral = Terms.uses(nested, Rels.variables(join.left()));
+        yield Rels.rejoin(
+            join,
+            join.left(),
+            ofNode(new Rel.Filter(join.right(), lateral ? join.condition() : nested)),
+            plain);
+      }
+      default -> throw SqlException.unsupported("a subquery in the condition of a FULL JOIN");
+    };
+  }
+
+  private void filter(List<Term> conjuncts) {
+    input =
+        Rels.filter(
+            input, conjuncts.stream().filter(conjunct -> !Terms.hasSubquery(conjunct)).toList());
+    for (Term conjunct :
+        conjuncts.stream()
+            .filter(Terms::hasSubquery)
+            .sorted(Comparator.comparing(Terms::hasCalls))
+            .toList()) {
+      if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
+        joinAny(JoinKind.SEMI, any, null, List.of());
+      } else if (Logic.not(conjunct) instanceof Term.Subquery any
+          && any.kind() == Term.Subquery.Kind.ANY
+          && Logic.isTwoValued(any.value())) {
+        joinAny(JoinKind.ANTI, any, null, List.of());
+      } else {
+        Term condition = replaceAll(conjunct, Lazy.Wanted.WHETHER_TRUE);
+        input = new Rel.Filter(input, condition);
+      }
+    }
+  }
+
+  private Term replaceAll(Term term, Lazy.Wanted wanted) {
+    return new Lazy(
+            Term.Subquery.class::isInstance, (part, guard) -> replace((Term.Subquery) part, guard))
+        .walk(term, wanted);
+  }
+
+  private Term replace(Term.Subquery subquery, List<Term> fullGuard) {
+    Term known = replaced.get(subquery);
+    if (known != null) {
+      return known;
+    }
+    // The guard spares rows that do not need the subquery its calls and its errors.
+    boolean canFail =
+        subquery.kind() == Term.Subquery.Kind.SCALAR && !Rels.hasAtMostOneRow(subquery.query());
+    List<Term> guard =
+        canFail || Terms.hasCalls(subquery)
+            ? fullGuard.stream().filter(condition -> !Terms.isVolatile(condition)).toList()
+            : List.of();
+    Term value =
+        switch (subquery.kind()) {
+          case SCALAR -> scalar(own(subquery), guard);
+          case ARRAY -> array(own(subquery), guard);
+          case ANY -> {
+            Variable mark = new Variable("matches", SqlType.BOOLEAN);
+            joinAny(JoinKind.MARK, subquery, mark, guard);
+            yield mark;
+          }
+        };
+    if (guard.isEmpty()) {
+      replaced.put(subquery, value);
+    }
+    return value;
+  }
+
+  /** The subquery with variables of its own, since one term may stand in several places. */
+  private Query own(Term.Subquery subquery) {
+    Term value = subquery.value();
+    Rel rel = subquery.query();
+    if (Terms.hasSubquery(value)) {
+      // A subquery of the value belongs to this one's rows if it uses them, and else to the outer
+      // rows.
+      boolean inner =
+          Terms.anyPart(
+              value,
+              part ->
+                  part instanceof Term.Subquery
+                      && Terms.uses(part, Rels.variables(subquery.query())));
+      SubqueriesToJoins owner = inner ? new SubqueriesToJoins(rel) : this;
+      value = owner.replaceAll(value, Lazy.Wanted.VALUE);
+      rel = inner ? owner.input : rel;
+    }
+    Map<Variable, Variable> renamed = new HashMap<>();
+    rel = Rels.copy(rel, renamed);
+    value = Terms.substitute(value, renamed);
+    // What the select list computes can wait until after the join, when fewer rows are left.
+    while (rel instanceof Rel.Compute compute) {
+      Term inlined = Terms.substitute(value, Terms.definitions(compute.assignments()));
+      if (!Terms.canInline(inlined)) {
+        break;
+      }
+      value = inlined;
+      rel = compute.input();
+    }
+    return new Query(rel, List.of(value));
+  }
+
+  private Term scalar(Query query, List<Term> guard) {
+    Rel rel = query.rel();
+    Term value = query.outputs().getFirst();
+    if (rel.equals(Rel.ONE_ROW)) {
+      return value;
+    }
+    if (!Rels.hasExactlyOneRow(rel)
+        && !(value instanceof Variable variable && Rels.variables(rel).contains(variable))) {
+      Assignment found = Assignment.of("found", Logic.TRUE);
+      rel = new Rel.Compute(rel, List.of(found));
+      value = Logic.when(found.variable(), value);
+    }
+    input =
+        new Rel.Join(
+            Rels.hasAtMostOneRow(rel) ? JoinKind.LEFT : JoinKind.SINGLE,
+            input,
+            rel,
+            Logic.and(guard));
+    return value;
+  }
+
+  private Term array(Query query, List<Term> guard) {
+    Variable array = new Variable("array", SqlType.arrayOf(query.outputs().getFirst().type()));
+    Rel.AggregateValue collect =
+        new Rel.AggregateValue(
+            array, "array_agg", query.outputs(), false, null, Rels.order(query.rel()));
+    input =
+        new Rel.Join(
+            JoinKind.LEFT,
+            input,
+            new Rel.Aggregate(query.rel(), List.of(), List.of(collect)),
+            Logic.and(guard));
+    return Logic.coalesce(array, new Term.Literal(array.type(), List.of()));
+  }
+
+  private void joinAny(
+      JoinKind kind, Term.Subquery subquery, @Nullable Variable mark, List<Term> guard) {
+    Query query = own(subquery);
+    Term test = query.outputs().getFirst();
+    boolean oneRowDecides = test.equals(Logic.TRUE) && Rels.free(query.rel()).isEmpty();
+    List<Term> condition = Stream.concat(guard.stream(), Stream.of(test)).toList();
+    input =
+        new Rel.Join(
+            kind,
+            input,
+            oneRowDecides ? new Rel.Limit(query.rel(), 0, 1) : query.rel(),
+            Logic.and(condition),
+            mark);
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns subqueries and lateral joins into ordinary joins. */
+package dev.lanternfish.planner.subquery;
