@@ -18,9 +18,15 @@ public interface Cluster {
    */
   CompletableFuture<Void> quotasInForce(long catalogVersion);
 
-  /** Completes once this node is a member. Fails if the cluster has another secret. */
+  /**
+   * Completes once this node is a member. Fails if the cluster has another secret, or the name is
+   * taken.
+   */
   CompletableFuture<Void> joined();
 
-  /** Marks this node as draining. Completes once the keeper has dealt it out. */
+  /**
+   * Marks this node as draining. Completes once the keeper has dealt it out and its permits for the
+   * last second have cooled, or once no keeper is heard.
+   */
   CompletableFuture<Void> drain();
 }

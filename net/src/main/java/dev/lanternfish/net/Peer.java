@@ -7,6 +7,10 @@ package dev.lanternfish.net;
  * @param incarnation drawn at random when the process starts
  */
 public record Peer(String name, long incarnation, String host, int port) {
+  public boolean hasAddressOf(Peer other) {
+    return port == other.port && host.equals(other.host);
+  }
+
   @Override
   public String toString() {
     return name + " at " + host + ":" + port;

@@ -1,0 +1,92 @@
+package dev.lanternfish.cluster;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.node.ControlNode;
+import dev.lanternfish.cluster.node.NetworkEnvironment;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The control plane of a real node. */
+public final class ControlPlane implements Cluster, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
+
+  private final RpcServer rpc;
+  private final NetworkEnvironment environment;
+  private final ControlNode node;
+  private Set<Peer> peers = Set.of();
+
+  /**
+   * @param load asked at each heartbeat, on the control thread
+   */
+  public ControlPlane(
+      RpcServer rpc, ObjectStore store, Catalog catalog, Member self, Supplier<Load> load) {
+    this.rpc = rpc;
+    this.environment = new NetworkEnvironment(rpc);
+    Supplier<Quotas> quotas = () -> Quotas.of(catalog.snapshot());
+    this.node = new ControlNode(environment, self, store, quotas, Dealer.DEFAULT, load);
+    node.onChange(this::disconnectDropped);
+  }
+
+  /** Starts to join. Other nodes may call on this one from then on, so its services come first. */
+  public void start() {
+    environment.drive(node);
+  }
+
+  @Override
+  public Membership membership() {
+    return node;
+  }
+
+  @Override
+  public StatementLeases leases() {
+    return node.leases();
+  }
+
+  @Override
+  public Permits permits(String gateway) {
+    return node.permits(gateway);
+  }
+
+  @Override
+  public CompletableFuture<Void> quotasInForce(long catalogVersion) {
+    return node.quotasInForce(catalogVersion);
+  }
+
+  @Override
+  public CompletableFuture<Void> joined() {
+    return node.joined();
+  }
+
+  @Override
+  public CompletableFuture<Void> drain() {
+    return node.drain();
+  }
+
+  /** Falls silent. Leases that this node holds or gave run out by themselves. */
+  @Override
+  public void close() {
+    environment.close();
+  }
+
+  private void disconnectDropped(Membership membership) {
+    Set<Peer> before = peers;
+    peers = membership.members().stream().map(Member::peer).collect(toSet());
+    for (Peer dropped : Sets.difference(before, peers)) {
+      LOG.info("Node {} is no longer a member", dropped);
+      if (!dropped.equals(rpc.self())) {
+        rpc.disconnect(dropped);
+      }
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.lanternfish.cluster.keeper;
+
+import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.LEDGER_PERIOD;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message.Heartbeat;
+import dev.lanternfish.cluster.protocol.Message.NewKeeper;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.net.Peer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's part as keeper, which lasts while it wins each next ledger.
+ *
+ * <p>Taking over is safe at any moment. The old keeper can only go on renewing what its last ledger
+ * grants, until its hold ends, and the new one starts from that same ledger.
+ */
+public final class Keeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+
+  private final Environment environment;
+  private final Peer self;
+  private final LedgerLog log;
+  private final Supplier<Quotas> catalog;
+  private final Dealer dealer;
+  private @Nullable Term term;
+
+  /** A ledger whose write failed and may have landed, so that nothing else may take its number. */
+  private @Nullable Ledger undecided;
+
+  private boolean writing;
+  private long writeStarted = NEVER;
+  private long lastFailure = NEVER;
+  private boolean readingCatalog;
+  private long catalogRead = NEVER;
+
+  /**
+   * @param catalog reads the newest quotas, and may block
+   */
+  public Keeper(
+      Environment environment, Peer self, LedgerLog log, Supplier<Quotas> catalog, Dealer dealer) {
+    this.environment = environment;
+    this.self = self;
+    this.log = log;
+    this.catalog = catalog;
+    this.dealer = dealer;
+  }
+
+  public boolean isInOffice() {
+    return term != null;
+  }
+
+  /** Tries to win the number after the newest ledger, or the first if there is none. */
+  public void takeOver(Optional<Ledger> newest) {
+    if (writing || term != null) {
+      return;
+    }
+    Ledger first = newest.orElseGet(() -> Ledger.initial(self)).takenOverBy(self);
+    long started = environment.now();
+    writing = true;
+    writeStarted = started;
+    log.append(first)
+        .whenComplete(
+            (won, failure) -> {
+              writing = false;
+              if (failure != null) {
+                LOG.warn("Could not take over as keeper: {}", reason(failure));
+              } else if (won) {
+                begin(first, started);
+              }
+            });
+  }
+
+  /** Leaves office if another coordinator has won a later ledger. */
+  public void yieldTo(Peer other, long ledger) {
+    if (term != null && !other.equals(self) && ledger > term.ledger().number()) {
+      resign();
+    }
+  }
+
+  public void onHeartbeat(Peer from, Heartbeat beat) {
+    if (term != null) {
+      term.answer(beat, environment.now()).ifPresent(answer -> environment.send(from, answer));
+    }
+  }
+
+  public void onConnectionLost(Peer peer) {
+    if (term != null) {
+      term.roster().connectionLost(peer, environment.now());
+    }
+  }
+
+  public Map<String, Load> loads() {
+    return term == null ? Map.of() : term.roster().loads();
+  }
+
+  public void tick() {
+    Term current = term;
+    if (current == null) {
+      return;
+    }
+    long now = environment.now();
+    current.tick(now);
+    if (!readingCatalog && (current.isCatalogAwaited() || now - catalogRead >= LEDGER_PERIOD)) {
+      readCatalog(current, now);
+    }
+    if (writing || now - lastFailure < HEARTBEAT) {
+      return;
+    }
+    if (undecided != null) {
+      write(current, undecided);
+      return;
+    }
+    Ledger next = current.plan(now);
+    if (now - writeStarted >= LEDGER_PERIOD || current.isUrgent(next)) {
+      writeStarted = now;
+      write(current, next);
+    }
+  }
+
+  private void begin(Ledger first, long started) {
+    LOG.info("This node is the keeper, from ledger {}", first.number());
+    term = new Term(dealer, first, started, environment.now());
+    catalogRead = NEVER;
+    var news = new NewKeeper(first.number());
+    environment.send(self, news);
+    first.view().members().forEach(member -> environment.send(member.peer(), news));
+  }
+
+  private void write(Term writer, Ledger next) {
+    writing = true;
+    log.append(next)
+        .whenComplete(
+            (won, failure) -> {
+              writing = false;
+              if (writer != term) {
+                return;
+              }
+              if (failure != null) {
+                if (undecided == null) {
+                  LOG.warn("Could not write ledger {}: {}", next.number(), reason(failure));
+                }
+                undecided = next;
+                lastFailure = environment.now();
+              } else if (won) {
+                undecided = null;
+                writer.adopt(next, writeStarted);
+              } else {
+                resign();
+              }
+            });
+  }
+
+  private void readCatalog(Term reader, long now) {
+    readingCatalog = true;
+    catalogRead = now;
+    environment
+        .background(catalog)
+        .whenComplete(
+            (quotas, failure) -> {
+              readingCatalog = false;
+              if (failure == null) {
+                reader.learn(quotas);
+              } else {
+                LOG.warn("Could not read the gateways' quotas: {}", reason(failure));
+              }
+            });
+  }
+
+  private void resign() {
+    LOG.info("Another coordinator has taken over as keeper");
+    term = null;
+    undecided = null;
+  }
+
+  private static @Nullable String reason(Throwable failure) {
+    return SqlException.from(failure).getMessage();
+  }
+}

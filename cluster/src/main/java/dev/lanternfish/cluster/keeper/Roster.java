@@ -1,0 +1,108 @@
+package dev.lanternfish.cluster.keeper;
+
+import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
+import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
+import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
+
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.protocol.Message.Heartbeat;
+import dev.lanternfish.net.Peer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Who the keeper takes to be alive. */
+final class Roster {
+  private static final class Entry {
+    final Member member;
+    Load load = Load.NONE;
+    List<String> unreachable = List.of();
+    long deadline;
+
+    Entry(Member member, long deadline) {
+      this.member = member;
+      this.deadline = deadline;
+    }
+  }
+
+  private final Map<String, Entry> byName = new TreeMap<>();
+  private long changes;
+
+  /** Starts with a predecessor's members, each of which gets the full time to be heard. */
+  Roster(List<Member> inherited, long now) {
+    inherited.forEach(member -> byName.put(member.name(), new Entry(member, now + SILENCE)));
+  }
+
+  /** Another node that has this one's name and may be alive. One at the same address is not. */
+  Optional<Member> rival(Peer peer) {
+    return Optional.ofNullable(byName.get(peer.name()))
+        .map(entry -> entry.member)
+        .filter(member -> !member.peer().hasAddressOf(peer));
+  }
+
+  void heard(Heartbeat beat, long now) {
+    Entry entry = byName.get(beat.member().name());
+    if (entry == null
+        || !entry.member.equals(beat.member())
+        || !entry.unreachable.equals(beat.unreachable())) {
+      entry = new Entry(beat.member(), now);
+      entry.unreachable = beat.unreachable();
+      byName.put(beat.member().name(), entry);
+      changes++;
+    }
+    entry.load = beat.load();
+    entry.deadline = now + SILENCE;
+  }
+
+  void connectionLost(Peer peer, long now) {
+    Entry entry = byName.get(peer.name());
+    if (entry != null && entry.member.peer().equals(peer)) {
+      entry.deadline = Math.min(entry.deadline, now + RECONNECT);
+    }
+  }
+
+  /** The keeper itself stood still for so long, which says nothing about the others. */
+  void excuse(long nanos) {
+    byName.values().forEach(entry -> entry.deadline += nanos);
+  }
+
+  void dropSilent(long now) {
+    if (byName.values().removeIf(entry -> entry.deadline < now)) {
+      changes++;
+    }
+  }
+
+  /** Grows with each change that can alter the members or a deal. */
+  long changes() {
+    return changes;
+  }
+
+  List<Member> members() {
+    return byName.values().stream().map(entry -> entry.member).toList();
+  }
+
+  /** The active workers that can reach the gateway, or all of them if none can. */
+  List<Peer> candidates(String gateway) {
+    List<Entry> active =
+        byName.values().stream().filter(entry -> entry.member.isActiveWorker()).toList();
+    List<Entry> able =
+        active.stream().filter(entry -> !entry.unreachable.contains(gateway)).toList();
+    return (able.isEmpty() ? active : able).stream().map(entry -> entry.member.peer()).toList();
+  }
+
+  boolean hearsWorkers(long now) {
+    return byName.values().stream()
+        .anyMatch(
+            entry ->
+                entry.member.role() == Member.Role.WORKER
+                    && entry.deadline - SILENCE > now - TAKEOVER);
+  }
+
+  Map<String, Load> loads() {
+    Map<String, Load> loads = new TreeMap<>();
+    byName.forEach((name, entry) -> loads.put(name, entry.load));
+    return loads;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.lanternfish.cluster.keeper;
+
+import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
+
+import dev.lanternfish.cluster.keeper.Ledger.Share;
+import dev.lanternfish.cluster.protocol.Amounts;
+import dev.lanternfish.cluster.protocol.Limit;
+import dev.lanternfish.core.model.Quota;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Changes grants: lowers them at once, and raises them only with permits that nobody holds. */
+final class Transfers {
+  private Transfers() {}
+
+  /** The shares for the ledger of that number, each as near to what it wants as is safe. */
+  static List<Share> toward(List<Amounts> wanted, List<Share> shares, Quota quota, long number) {
+    long[][] grants =
+        Limit.ALL.stream()
+            .map(limit -> grants(limit, limit.dealt(quota), wanted, shares))
+            .toArray(long[][]::new);
+    List<Share> next = new ArrayList<>();
+    for (Share share : shares) {
+      int index = next.size();
+      Amounts granted = Amounts.of(limit -> grants[limit.ordinal()][index]);
+      Amounts held = Amounts.of(limit -> Math.max(granted.get(limit), share.held().get(limit)));
+      long loweredIn = granted.isAnyBelow(share.granted()) ? number : share.loweredIn();
+      next.add(new Share(share.holder(), share.shards(), granted, held, loweredIn));
+    }
+    return next;
+  }
+
+  private static long[] grants(Limit limit, long total, List<Amounts> wanted, List<Share> shares) {
+    if (total == UNLIMITED) {
+      return wanted.stream().mapToLong(amounts -> amounts.get(limit)).toArray();
+    }
+    long free = total;
+    long lacking = 0;
+    for (int i = 0; i < shares.size(); i++) {
+      long held = shares.get(i).held().get(limit);
+      free = Math.max(-1, free - held);
+      lacking += Math.max(0, wanted.get(i).get(limit) - held);
+    }
+    long[] grants = new long[shares.size()];
+    for (int i = 0; i < grants.length; i++) {
+      Share share = shares.get(i);
+      long want = wanted.get(i).get(limit);
+      long held = share.held().get(limit);
+      if (free < 0) {
+        // What is held dates from a higher quota, so it is no right to permits of this one.
+        grants[i] = Math.min(want, share.granted().get(limit));
+      } else if (want <= held) {
+        grants[i] = want;
+      } else {
+        long lack = want - held;
+        long part =
+            Math.min(lack, Math.min(free, (long) Math.ceil((double) free * lack / lacking)));
+        grants[i] = held + part;
+        free -= part;
+        lacking -= lack;
+      }
+    }
+    return grants;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.lanternfish.cluster.node;
+
+import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
+import static dev.lanternfish.cluster.protocol.Timing.TICK;
+
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.keeper.Keeper;
+import dev.lanternfish.cluster.keeper.LedgerLog;
+import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message.Heartbeat;
+import dev.lanternfish.cluster.protocol.Message.NameTaken;
+import dev.lanternfish.cluster.protocol.Message.Renewal;
+import dev.lanternfish.cluster.protocol.Usage;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.net.Peer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Every node's dealings with the keeper: it sends heartbeats, and obeys the renewals. */
+final class Follower {
+  private final Environment environment;
+  private final Supplier<Load> load;
+  private final Runnable onViewChange;
+  private final Allowances allowances;
+  private final KeeperSearch search;
+  private final CompletableFuture<Void> joined = new CompletableFuture<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private final NavigableMap<Long, CompletableFuture<Void>> awaitedCatalogs = new TreeMap<>();
+  private volatile Member self;
+  private volatile KnownView known = KnownView.EMPTY;
+  private long adopted;
+  private long lastAsked = NEVER;
+  private long lastAnswered = NEVER;
+  private long cooledSince = Long.MAX_VALUE;
+  private long nameTakenSince = NEVER;
+
+  Follower(
+      Environment environment,
+      Member self,
+      LedgerLog log,
+      Keeper office,
+      Supplier<Load> load,
+      Runnable onViewChange) {
+    this.environment = environment;
+    this.self = self;
+    this.load = load;
+    this.onViewChange = onViewChange;
+    this.allowances = new Allowances(environment::now);
+    this.search = new KeeperSearch(environment, self, log, office, this::beat);
+  }
+
+  Member self() {
+    return self;
+  }
+
+  KnownView known() {
+    return known;
+  }
+
+  Allowances allowances() {
+    return allowances;
+  }
+
+  KeeperSearch search() {
+    return search;
+  }
+
+  CompletableFuture<Void> joined() {
+    return joined;
+  }
+
+  CompletableFuture<Void> drain() {
+    self = self.draining();
+    beat();
+    return drained;
+  }
+
+  CompletableFuture<Void> awaitCatalog(long version) {
+    CompletableFuture<Void> inForce =
+        awaitedCatalogs.computeIfAbsent(version, _ -> new CompletableFuture<>());
+    beat();
+    return inForce;
+  }
+
+  void tick() {
+    if (isDraining() && !search.hearsKeeper()) {
+      drained.complete(null);
+    }
+    if (joined.isCompletedExceptionally()) {
+      return;
+    }
+    search.tick();
+    boolean waiting = search.hearsKeeper() && (!joined.isDone() || !awaitedCatalogs.isEmpty());
+    if (environment.now() - lastAsked >= (waiting ? TICK : HEARTBEAT) - TICK / 2) {
+      beat();
+    }
+  }
+
+  void onRenewal(Peer from, Renewal renewal) {
+    if (renewal.ledger() < adopted || renewal.askedAt() < lastAnswered) {
+      return;
+    }
+    boolean wasHearing = search.hearsKeeper();
+    adopted = renewal.ledger();
+    lastAnswered = renewal.askedAt();
+    nameTakenSince = NEVER;
+    allowances.renew(renewal);
+    search.onAnswer(from, renewal.ledger());
+    KnownView before = known;
+    if (renewal.view() != null) {
+      known = before.after(renewal.view());
+    }
+    boolean changed = known.view().version() != before.view().version();
+    if (changed) {
+      onViewChange.run();
+    }
+    completeWaits(renewal);
+    // The keeper waits to hear that a lowered grant is obeyed before it moves the permits on.
+    if (!wasHearing || (changed && !renewal.allowances().isEmpty())) {
+      beat();
+    }
+  }
+
+  /** The holder of the name may be this node's own last life, which is dropped in time. */
+  void onNameTaken(NameTaken taken) {
+    long now = environment.now();
+    if (nameTakenSince == NEVER) {
+      nameTakenSince = now;
+    } else if (now - nameTakenSince > 3 * SILENCE) {
+      joined.completeExceptionally(
+          new SqlException(
+              SqlState.DUPLICATE_OBJECT,
+              "cannot join the cluster: the name is taken by " + taken.by().peer()));
+    }
+  }
+
+  private void completeWaits(Renewal renewal) {
+    if (known.contains(self)) {
+      joined.complete(null);
+      if (isDraining() && renewal.allowances().isEmpty() && renewal.askedAt() >= cooledSince) {
+        drained.complete(null);
+      }
+    }
+    while (!awaitedCatalogs.isEmpty() && awaitedCatalogs.firstKey() <= renewal.catalogInForce()) {
+      awaitedCatalogs.pollFirstEntry().getValue().complete(null);
+    }
+  }
+
+  private boolean isDraining() {
+    return self.state() == Member.State.DRAINING;
+  }
+
+  private void beat() {
+    search.keeper().ifPresent(keeper -> environment.send(keeper, heartbeat()));
+  }
+
+  private Heartbeat heartbeat() {
+    lastAsked = environment.now();
+    Map<String, Usage> usage = allowances.report();
+    cooledSince = Allowances.haveCooled(usage) ? Math.min(cooledSince, lastAsked) : Long.MAX_VALUE;
+    return new Heartbeat(
+        lastAsked,
+        self,
+        load.get(),
+        search.hearsKeeper(),
+        known.view().version(),
+        adopted,
+        Math.min(adopted, allowances.oldestUndeliveredLedger()),
+        awaitedCatalogs.isEmpty() ? 0 : awaitedCatalogs.lastKey(),
+        allowances.unreachable(),
+        usage);
+  }
+}

@@ -1,0 +1,134 @@
+package dev.lanternfish.cluster.node;
+
+import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
+import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER_WHILE_HEARD;
+import static dev.lanternfish.cluster.protocol.Timing.TICK;
+
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.keeper.Keeper;
+import dev.lanternfish.cluster.keeper.Ledger;
+import dev.lanternfish.cluster.keeper.LedgerLog;
+import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.net.Peer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows who the keeper is. It reads the store only while the keeper is silent or stuck, and on a
+ * coordinator it then decides when to take over.
+ */
+final class KeeperSearch {
+  private static final Logger LOG = LoggerFactory.getLogger(KeeperSearch.class);
+  private static final long SILENT = 3 * HEARTBEAT;
+  private static final long EAGER_PERIOD = 2 * TICK;
+
+  /** A new keeper calls on all members, so a worker's reads are only a fallback. */
+  private static final long IDLE_PERIOD = SECOND;
+
+  private final Environment environment;
+  private final Member self;
+  private final LedgerLog log;
+  private final Keeper office;
+  private final Runnable onNewKeeper;
+  private volatile @Nullable Peer keeper;
+  private long newestLedger;
+  private long progressAt;
+  private long heardAt = NEVER;
+  private long changedAt = NEVER;
+  private long readAt = NEVER;
+  private boolean reading;
+  private boolean failing;
+
+  KeeperSearch(
+      Environment environment, Member self, LedgerLog log, Keeper office, Runnable onNewKeeper) {
+    this.environment = environment;
+    this.self = self;
+    this.log = log;
+    this.office = office;
+    this.onNewKeeper = onNewKeeper;
+  }
+
+  Optional<Peer> keeper() {
+    return Optional.ofNullable(keeper);
+  }
+
+  /** Whether a keeper has answered lately. */
+  boolean hearsKeeper() {
+    return environment.now() - heardAt < TAKEOVER + 2 * HEARTBEAT;
+  }
+
+  void onAnswer(Peer from, long ledger) {
+    heardAt = environment.now();
+    learn(from, ledger);
+  }
+
+  /** Notes that a peer has won the ledger of that number. */
+  void learn(Peer winner, long ledger) {
+    office.yieldTo(winner, ledger);
+    if (ledger <= newestLedger) {
+      return;
+    }
+    newestLedger = ledger;
+    progressAt = environment.now();
+    if (!winner.equals(keeper)) {
+      keeper = winner;
+      changedAt = progressAt;
+      onNewKeeper.run();
+    }
+  }
+
+  void tick() {
+    long now = environment.now();
+    boolean eager = isCoordinator() || heardAt == NEVER;
+    boolean stuck = isCoordinator() && now - progressAt >= TAKEOVER_WHILE_HEARD;
+    if (reading
+        || office.isInOffice()
+        || (now - heardAt < SILENT && !stuck)
+        || now - readAt < (eager && !failing ? EAGER_PERIOD : IDLE_PERIOD)) {
+      return;
+    }
+    reading = true;
+    readAt = now;
+    log.newest()
+        .whenComplete(
+            (newest, failure) -> {
+              reading = false;
+              if (failure == null) {
+                onRead(newest);
+              } else if (!failing) {
+                LOG.warn("Cannot look for the keeper: {}", SqlException.from(failure).getMessage());
+              }
+              failing = failure != null;
+            });
+  }
+
+  private void onRead(Optional<Ledger> newest) {
+    newest.ifPresent(ledger -> learn(ledger.keeper(), ledger.number()));
+    // A store that shows less than is known to be in it has lost its way, and is not written to.
+    boolean current = newest.map(Ledger::number).orElse(0L) == newestLedger;
+    if (isCoordinator() && current && newest.map(this::isAbandoned).orElse(true)) {
+      office.takeOver(newest);
+    }
+  }
+
+  /** Judged as of when the read began, since a slow read says nothing about the keeper. */
+  private boolean isAbandoned(Ledger ledger) {
+    if (ledger.keeper().hasAddressOf(self.peer())) {
+      return true;
+    }
+    long unchanged = readAt - progressAt;
+    boolean silent = readAt - heardAt >= SILENT;
+    boolean cutOff = !ledger.hearsWorkers() && readAt - Math.max(heardAt, changedAt) >= TAKEOVER;
+    return cutOff || unchanged >= (silent ? TAKEOVER : TAKEOVER_WHILE_HEARD);
+  }
+
+  private boolean isCoordinator() {
+    return self.role() == Member.Role.COORDINATOR;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.lanternfish.cluster.node;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.protocol.View;
+import dev.lanternfish.net.Peer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A view made ready for look-ups on the path of a call. */
+record KnownView(View view, Map<String, Member> byName, Map<String, Deal> deals) {
+  static final KnownView EMPTY = new KnownView(View.EMPTY, Map.of(), Map.of());
+
+  /** This view after a change, or unchanged if the change is old or starts from another. */
+  KnownView after(View.Change change) {
+    boolean whole = change.from() == View.EMPTY.version();
+    if (change.to() <= view.version() || !(whole || change.from() == view.version())) {
+      return this;
+    }
+    View next = (whole ? View.EMPTY : view).after(change);
+    Map<String, Member> members = Maps.uniqueIndex(next.members(), Member::name);
+    Map<String, Deal> nextDeals = new HashMap<>();
+    next.owners()
+        .forEach(
+            (gateway, names) -> {
+              List<Peer> owners =
+                  names.stream().map(name -> requireNonNull(members.get(name)).peer()).toList();
+              Deal old = deals.get(gateway);
+              if (!owners.isEmpty()) {
+                boolean same = old != null && old.owners().equals(owners);
+                nextDeals.put(gateway, same ? old : new Deal(owners));
+              }
+            });
+    return new KnownView(next, members, nextDeals);
+  }
+
+  boolean contains(Member member) {
+    return member.equals(byName.get(member.name()));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.lanternfish.cluster.node;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message;
+import dev.lanternfish.cluster.protocol.Timing;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Topic;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real clock and network, which drive a {@link ControlNode}. */
+public final class NetworkEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkEnvironment.class);
+
+  private record Loads(Map<String, Load> byName) {}
+
+  private static final Method<Boolean, Loads> LOADS =
+      new Method<>("cluster.loads", Boolean.class, Loads.class, Duration.ofSeconds(2));
+
+  private final RpcServer rpc;
+  private final EventLoop thread;
+  private final long origin = System.nanoTime();
+
+  /** Real threads, since virtual ones wait their turn behind whatever statements compute. */
+  private final ExecutorService storeThreads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("control-store-", 0).daemon().factory());
+
+  private volatile boolean closed;
+
+  public NetworkEnvironment(RpcServer rpc) {
+    this.rpc = rpc;
+    this.thread = rpc.controlThread();
+  }
+
+  /** Starts to hand the node its ticks and messages. */
+  public void drive(ControlNode node) {
+    rpc.handle(LOADS, (_, _) -> supplyAsync(() -> new Loads(node.reportedLoads()), thread));
+    rpc.receive(
+        Topic.CONTROL,
+        new Rpc.Receiver() {
+          @Override
+          public void onMessage(Link link, ByteBuf message) {
+            Message read = Json.read(ByteBufUtil.getBytes(message), Message.class);
+            run(() -> node.receive(link.peer(), read));
+          }
+
+          @Override
+          public void onClosed(Link link) {
+            run(() -> node.connectionLost(link.peer(), link.closed().join()));
+          }
+        });
+    thread.scheduleWithFixedDelay(() -> run(node::tick), 0, Timing.TICK, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public long now() {
+    return System.nanoTime() - origin;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> run(task));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropped a task: the node is stopping", e);
+    }
+  }
+
+  @Override
+  public void send(Peer to, Message message) {
+    Link link = rpc.link(to, Topic.CONTROL);
+    // A frozen peer's queue must not grow, and the next message says it all again.
+    if (link.isWritable()) {
+      link.send(Unpooled.wrappedBuffer(Json.write(message)));
+    }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> background(Supplier<T> work) {
+    return supplyAsync(work, storeThreads).whenCompleteAsync((_, _) -> {}, this::execute);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
+    return rpc.call(keeper, LOADS, true).thenApply(Loads::byName).exceptionally(_ -> Map.of());
+  }
+
+  /** Waits briefly for a write that is under way, so that the store is left alone afterwards. */
+  @Override
+  public void close() {
+    closed = true;
+    storeThreads.shutdown();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(storeThreads, Duration.ofSeconds(1))) {
+      LOG.warn("Stopping with a request to the store still open");
+    }
+  }
+
+  private void run(Runnable task) {
+    try {
+      if (!closed) {
+        task.run();
+      }
+    } catch (RuntimeException e) {
+      if (!closed) {
+        LOG.error("A step of the control plane failed", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.lanternfish.cluster.permit;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.protocol.Allowance;
+import dev.lanternfish.cluster.protocol.Amounts;
+import dev.lanternfish.cluster.protocol.Limit;
+import dev.lanternfish.cluster.protocol.Usage;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Permits within an allowance from the keeper.
+ *
+ * <p>A permit is in use from when it is taken until one window after its request is known to have
+ * arrived. All requests that arrive within one window are therefore in use together at its end, so
+ * keeping the number in use within the allowance keeps every window within it.
+ */
+public final class LeasedPermits implements Permits {
+  private static final long SHORTEST_WAIT = MILLISECOND;
+  private static final long LONGEST_WAIT = 20 * MILLISECOND;
+
+  /** A late timer or a short collection is made good; a longer stall is not. */
+  private static final long REQUEST_CATCH_UP = 40 * MILLISECOND;
+
+  /** Lets small requests keep their pace next to a large one. */
+  private static final long TOKEN_CATCH_UP = SECOND;
+
+  /** The weight of the newest request in the running share of refusals. */
+  private static final double NEWEST = 1.0 / 16;
+
+  /** Above this share, each refusal costs some turns: the keeper's back-off takes a second. */
+  private static final double BRAKE_SHARE = 0.5;
+
+  private static final int BRAKE_TURNS = 16;
+
+  private final LongSupplier clock;
+  private final Meter[] meters = Limit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
+  private final Pacer requestPace = new Pacer(REQUEST_CATCH_UP);
+  private final Pacer tokenPace = new Pacer(TOKEN_CATCH_UP);
+  private final Deliveries deliveries = new Deliveries();
+  private Allowance allowance = Allowance.NONE;
+  private long ledger;
+  private long refused;
+  private double refusedShare;
+  private long waitingTokens;
+  private long leaseEnd = NEVER;
+  private volatile boolean reachable = true;
+
+  public LeasedPermits(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /** Replaces the allowance and the lease with the keeper's newest word. */
+  public synchronized void renew(Allowance next, long nextLedger, long nextLeaseEnd) {
+    allowance = next;
+    ledger = nextLedger;
+    leaseEnd = nextLeaseEnd;
+    long now = clock.getAsLong();
+    double perSecond = Math.min(next.granted().perSecond(), next.target().perMinute() / 60.0);
+    requestPace.setRate(Math.min(perSecond, next.requestRate()), now);
+    tokenPace.setRate(next.target().tokens() / 60.0, now);
+  }
+
+  /** The totals for the next heartbeat. */
+  public synchronized Usage report() {
+    long now = clock.getAsLong();
+    var usage =
+        new Usage(
+            Amounts.of(limit -> meter(limit).spent()),
+            Amounts.of(limit -> meter(limit).arrived()),
+            Amounts.of(limit -> meter(limit).cooled(now)),
+            refused,
+            waitingTokens);
+    waitingTokens = 0;
+    return usage;
+  }
+
+  public synchronized long oldestUndeliveredLedger() {
+    return deliveries.oldestLedger();
+  }
+
+  public boolean isReachable() {
+    return reachable;
+  }
+
+  @Override
+  public void setReachable(boolean reachable) {
+    this.reachable = reachable;
+  }
+
+  @Override
+  public synchronized @Nullable Permit tryAcquire(long tokens) {
+    long now = clock.getAsLong();
+    if (readyAt(tokens, now) > now) {
+      waitingTokens = Math.max(waitingTokens, tokens);
+      return null;
+    }
+    for (Limit limit : Limit.ALL) {
+      meter(limit).spend(limit.weight(tokens));
+    }
+    requestPace.spend(1, now);
+    tokenPace.spend(tokens, now);
+    refusedShare *= 1 - NEWEST;
+    deliveries.sent(ledger, now);
+    return new Taken(tokens, ledger, leaseEnd);
+  }
+
+  @Override
+  public synchronized long nanosUntilRetry(long tokens) {
+    long now = clock.getAsLong();
+    return Math.clamp(readyAt(tokens, now) - now, SHORTEST_WAIT, LONGEST_WAIT);
+  }
+
+  @Override
+  public synchronized long heaviestRequest() {
+    return allowance.target().isZero() ? Long.MAX_VALUE : allowance.target().tokens();
+  }
+
+  /** The earliest time at which the request might be allowed. */
+  private long readyAt(long tokens, long now) {
+    if (now >= leaseEnd || allowance.granted().isZero() || deliveries.areStuck(now)) {
+      return now + LONGEST_WAIT;
+    }
+    long readyAt = Math.max(requestPace.readyAt(), tokenPace.readyAt());
+    for (Limit limit : Limit.ALL) {
+      Meter meter = meter(limit);
+      long weight = limit.weight(tokens);
+      if (weight > allowance.granted().get(limit) - meter.inUse(now)) {
+        readyAt = Math.max(readyAt, Math.max(now + 1, meter.nextReturn(now)));
+      } else if (weight > allowance.reach().get(limit) - meter.spent()) {
+        readyAt = Math.max(readyAt, now + LONGEST_WAIT);
+      }
+    }
+    return readyAt;
+  }
+
+  private Meter meter(Limit limit) {
+    return meters[limit.ordinal()];
+  }
+
+  private final class Taken implements Permit {
+    private final long tokens;
+    private final long underLedger;
+    private final long validUntil;
+    private boolean delivered;
+    private boolean finished;
+
+    Taken(long tokens, long underLedger, long validUntil) {
+      this.tokens = tokens;
+      this.underLedger = underLedger;
+      this.validUntil = validUntil;
+    }
+
+    @Override
+    public boolean isValid() {
+      return clock.getAsLong() < validUntil;
+    }
+
+    @Override
+    public void delivered() {
+      synchronized (LeasedPermits.this) {
+        if (delivered) {
+          return;
+        }
+        delivered = true;
+        long now = clock.getAsLong();
+        deliveries.arrived(underLedger, now);
+        for (Limit limit : Limit.ALL) {
+          if (limit != Limit.IN_FLIGHT) {
+            meter(limit).startCooling(limit.weight(tokens), now);
+          }
+        }
+      }
+    }
+
+    @Override
+    public void refused() {
+      synchronized (LeasedPermits.this) {
+        if (!finished) {
+          refused++;
+          refusedShare = Math.min(1, refusedShare + NEWEST);
+          if (refusedShare > BRAKE_SHARE) {
+            requestPace.skip(BRAKE_TURNS, clock.getAsLong());
+          }
+        }
+        finished();
+      }
+    }
+
+    @Override
+    public void finished() {
+      synchronized (LeasedPermits.this) {
+        if (!finished) {
+          finished = true;
+          delivered();
+          meter(Limit.IN_FLIGHT).startCooling(1, 0);
+        }
+      }
+    }
+  }
+}

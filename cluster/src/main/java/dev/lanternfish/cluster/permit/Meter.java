@@ -1,0 +1,74 @@
+package dev.lanternfish.cluster.permit;
+
+import dev.lanternfish.cluster.protocol.Limit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Counts one limit's permits as they are spent, begin to cool, and come back. */
+final class Meter {
+  /** Times are rounded up to this part of the window, which bounds the queue. */
+  private static final int STEPS = 2000;
+
+  private static final class Cooling {
+    final long until;
+    long amount;
+
+    Cooling(long until) {
+      this.until = until;
+    }
+  }
+
+  private final long coolingNanos;
+  private final long step;
+  private final Deque<Cooling> cooling = new ArrayDeque<>();
+  private long spent;
+  private long arrived;
+  private long cooled;
+
+  Meter(Limit limit) {
+    coolingNanos = limit.cooling();
+    step = Math.max(1, limit.window() / STEPS);
+  }
+
+  void spend(long amount) {
+    spent += amount;
+  }
+
+  void startCooling(long amount, long now) {
+    arrived += amount;
+    if (coolingNanos == 0) {
+      cooled += amount;
+      return;
+    }
+    Cooling last = cooling.peekLast();
+    if (last == null || last.until < now + coolingNanos) {
+      last = new Cooling(now + coolingNanos + step);
+      cooling.addLast(last);
+    }
+    last.amount += amount;
+  }
+
+  long inUse(long now) {
+    return spent - cooled(now);
+  }
+
+  /** When permits next come back, or {@code now} if that depends on news from the gateway. */
+  long nextReturn(long now) {
+    return cooling.isEmpty() ? now : cooling.getFirst().until;
+  }
+
+  long spent() {
+    return spent;
+  }
+
+  long arrived() {
+    return arrived;
+  }
+
+  long cooled(long now) {
+    while (!cooling.isEmpty() && cooling.getFirst().until <= now) {
+      cooled += cooling.removeFirst().amount;
+    }
+    return cooled;
+  }
+}

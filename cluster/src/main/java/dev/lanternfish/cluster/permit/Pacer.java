@@ -1,0 +1,43 @@
+package dev.lanternfish.cluster.permit;
+
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+
+/**
+ * Spreads sends evenly. A request may go when the ones before it have been paid for in time, so one
+ * of any weight gets its turn. A sender that was held up may make good a bounded stretch at once.
+ */
+final class Pacer {
+  private final long catchUpNanos;
+  private double nanosPerUnit;
+  private long readyAt = NEVER;
+
+  Pacer(long catchUpNanos) {
+    this.catchUpNanos = catchUpNanos;
+  }
+
+  /** What is still owed is paid at the new rate. A rate of zero changes nothing. */
+  void setRate(double unitsPerSecond, long now) {
+    if (unitsPerSecond <= 0) {
+      return;
+    }
+    double next = SECOND / unitsPerSecond;
+    if (readyAt > now && next < nanosPerUnit) {
+      readyAt = now + (long) ((readyAt - now) * (next / nanosPerUnit));
+    }
+    nanosPerUnit = next;
+  }
+
+  long readyAt() {
+    return readyAt;
+  }
+
+  void spend(long units, long now) {
+    readyAt = Math.max(readyAt, now - catchUpNanos) + (long) (units * nanosPerUnit);
+  }
+
+  /** Lets the next turns pass unused, for a second at most. */
+  void skip(int turns, long now) {
+    readyAt = Math.max(readyAt, now + Math.min(SECOND, (long) (turns * nanosPerUnit)));
+  }
+}

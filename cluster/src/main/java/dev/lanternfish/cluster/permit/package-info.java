@@ -1,0 +1,2 @@
+/** The owner's side of a quota. */
+package dev.lanternfish.cluster.permit;

@@ -1,0 +1,36 @@
+package dev.lanternfish.cluster.protocol;
+
+import java.util.function.ToLongFunction;
+
+/** A number of permits for each {@link Limit}. */
+public record Amounts(long perSecond, long perMinute, long tokens, long inFlight) {
+  public static final Amounts ZERO = new Amounts(0, 0, 0, 0);
+
+  public static Amounts of(ToLongFunction<Limit> amount) {
+    return new Amounts(
+        amount.applyAsLong(Limit.REQUESTS_PER_SECOND),
+        amount.applyAsLong(Limit.REQUESTS_PER_MINUTE),
+        amount.applyAsLong(Limit.TOKENS_PER_MINUTE),
+        amount.applyAsLong(Limit.IN_FLIGHT));
+  }
+
+  public long get(Limit limit) {
+    return switch (limit) {
+      case REQUESTS_PER_SECOND -> perSecond;
+      case REQUESTS_PER_MINUTE -> perMinute;
+      case TOKENS_PER_MINUTE -> tokens;
+      case IN_FLIGHT -> inFlight;
+    };
+  }
+
+  public boolean isZero() {
+    return equals(ZERO);
+  }
+
+  public boolean isAnyBelow(Amounts other) {
+    return perSecond < other.perSecond
+        || perMinute < other.perMinute
+        || tokens < other.tokens
+        || inFlight < other.inFlight;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.lanternfish.cluster.protocol;
+
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.net.Peer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** All that the control plane knows of time, threads and the network. A simulation replaces it. */
+public interface Environment {
+  /** Nanoseconds on this node's monotonic clock, never negative. Any thread may ask. */
+  long now();
+
+  /** Runs a task on the control thread, which runs all of the control plane. Any thread may ask. */
+  void execute(Runnable task);
+
+  /** Sends a message, which may be lost, delayed or overtaken. */
+  void send(Peer to, Message message);
+
+  /** Does blocking work elsewhere. The future completes on the control thread. */
+  <T> CompletableFuture<T> background(Supplier<T> work);
+
+  /** Asks the keeper for the members' loads. Empty if it does not answer. Any thread may ask. */
+  CompletableFuture<Map<String, Load>> loads(Peer keeper);
+}

@@ -1,0 +1,96 @@
+package dev.lanternfish.cluster.protocol;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A control message. {@code askedAt} is a reading of the asker's own clock, which the answer
+ * repeats: leases run from it, so no two clocks are ever compared.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @Type(Message.Heartbeat.class),
+  @Type(Message.Renewal.class),
+  @Type(Message.NewKeeper.class),
+  @Type(Message.NameTaken.class),
+  @Type(Message.StatementsQuery.class),
+  @Type(Message.StatementsAnswer.class),
+  @Type(Message.StatementEnded.class)
+})
+public sealed interface Message {
+  /**
+   * From every node to the keeper.
+   *
+   * @param hearsKeeper whether answers reach the node; it is a member only while they do
+   * @param adopted the newest ledger it had a renewal from. It never again obeys an older one
+   * @param settled the oldest ledger under which it sent a request that may still be on its way,
+   *     else {@code adopted}
+   * @param wantedCatalog a catalog version whose quotas someone on the node waits for
+   * @param unreachable the gateways that it cannot reach
+   */
+  record Heartbeat(
+      long askedAt,
+      Member member,
+      Load load,
+      boolean hearsKeeper,
+      long viewVersion,
+      long adopted,
+      long settled,
+      long wantedCatalog,
+      List<String> unreachable,
+      Map<String, Usage> usage)
+      implements Message {}
+
+  /**
+   * The keeper's answer to a heartbeat. It replaces all of the node's allowances.
+   *
+   * @param view null if the node's view is current
+   * @param catalogInForce the newest catalog version whose quotas bind
+   */
+  record Renewal(
+      long askedAt,
+      long ledger,
+      long leaseNanos,
+      Map<String, Allowance> allowances,
+      View.@Nullable Change view,
+      long catalogInForce)
+      implements Message {}
+
+  /** From a coordinator that has taken over, so that nodes need not find that out in the store. */
+  record NewKeeper(long ledger) implements Message {}
+
+  /** From the keeper to a node whose name another live node has. */
+  record NameTaken(Member by) implements Message {}
+
+  /**
+   * From a node to a coordinator whose statements it works for. One query renews them all.
+   *
+   * @param cursor how many ends of that coordinator's statements the node has heard of; -1 at first
+   * @param unconfirmed statements that the node has yet to hear are running
+   */
+  record StatementsQuery(long askedAt, long cursor, List<String> unconfirmed) implements Message {}
+
+  /**
+   * Renews each statement that is or was confirmed, and has not ended.
+   *
+   * @param afresh the query's cursor was of no use, so earlier confirmations no longer count
+   * @param withheld statements that are running and must pause
+   */
+  record StatementsAnswer(
+      long askedAt,
+      long cursor,
+      boolean afresh,
+      List<String> confirmed,
+      List<String> ended,
+      List<String> withheld)
+      implements Message {}
+
+  /** Prompts a holder to query at once. It names no statement, since an id can be granted again. */
+  record StatementEnded() implements Message {}
+}

@@ -1,0 +1,49 @@
+package dev.lanternfish.cluster.protocol;
+
+import dev.lanternfish.cluster.Permits;
+
+/** The control plane's times, in nanoseconds. docs/quota.md shows how they add up. */
+public final class Timing {
+  public static final long MILLISECOND = 1_000_000;
+  public static final long SECOND = 1000 * MILLISECOND;
+
+  /** Earlier than any reading of a clock, yet safe to subtract. */
+  public static final long NEVER = Long.MIN_VALUE / 2;
+
+  public static final long TICK = 50 * MILLISECOND;
+  public static final long HEARTBEAT = 250 * MILLISECOND;
+
+  /** A member that is silent so long is dropped. It is long enough for a full collection. */
+  public static final long SILENCE = 4 * SECOND;
+
+  /** A member whose connection broke is dropped unless it is heard this soon. */
+  public static final long RECONNECT = 3 * HEARTBEAT;
+
+  /** How often a keeper writes the next ledger when nothing has changed. */
+  public static final long LEDGER_PERIOD = SECOND;
+
+  /** How long after it began a winning write a keeper's leases may run. */
+  public static final long HOLD = 6 * SECOND;
+
+  /** A coordinator takes over from a keeper that is silent and has written nothing for so long. */
+  public static final long TAKEOVER = LEDGER_PERIOD + 2 * HEARTBEAT;
+
+  /** Likewise from one that still answers, before its hold runs out. */
+  public static final long TAKEOVER_WHILE_HEARD = HOLD - 2 * SECOND;
+
+  /**
+   * An owner's lease, from when it asked. It outlasts a takeover, so that the rate does not dip.
+   */
+  public static final long QUOTA_LEASE = TAKEOVER + 4 * HEARTBEAT;
+
+  /** How long after a lease's end its requests can still arrive, with room for timers and drift. */
+  public static final long LAST_ARRIVAL = Permits.DELIVERY_TIMEOUT.toNanos() + 100 * MILLISECOND;
+
+  /** A statement's lease, from when the holder asked. */
+  public static final long STATEMENT_LEASE = 1500 * MILLISECOND;
+
+  /** A holder that has had no renewal for so long drops the statement's work. */
+  public static final long STATEMENT_LAPSE = 4 * SECOND;
+
+  private Timing() {}
+}

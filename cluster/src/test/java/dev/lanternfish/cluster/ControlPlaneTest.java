@@ -1,0 +1,130 @@
+package dev.lanternfish.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.StatementLeases.End;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The control plane over real sockets. The simulation covers the faults. */
+@Timeout(90)
+class ControlPlaneTest {
+  private record Node(RpcServer rpc, ControlPlane cluster) {
+    void stop() {
+      cluster.close();
+      rpc.close();
+    }
+
+    List<String> names() {
+      return cluster.membership().members().stream().map(Member::name).toList();
+    }
+  }
+
+  private final ObjectStore store = new InMemoryStore();
+  private final Transport transport = new Transport("test", 2);
+  private final List<Node> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(Node::stop);
+    transport.close();
+  }
+
+  @Test
+  void nodesFindEachOtherAndOutliveTheKeeper() {
+    Node worker = start("worker", Role.WORKER, "secret");
+    Node first = start("first", Role.COORDINATOR, "secret");
+    first.cluster.joined().join();
+    Node second = start("second", Role.COORDINATOR, "secret");
+    await().until(() -> second.names().equals(List.of("first", "second", "worker")));
+    assertThat(second.cluster.membership().loads().join())
+        .containsEntry("worker", new Load(1, 2, 3));
+
+    var gateway =
+        new Gateway(
+            "main",
+            URI.create("http://127.0.0.1/v1"),
+            new Quota(100, 0, 0, 0),
+            null,
+            Duration.ofSeconds(1),
+            Gateway.Http.AUTO);
+    long version =
+        new Catalog(store).commit(_ -> Change.NONE.put("gateway/main", gateway)).version();
+    second.cluster.quotasInForce(version).join();
+    assertThat(worker.cluster.permits("main").tryAcquire(1)).isNotNull();
+    assertThat(second.cluster.membership().deal("main").orElseThrow().owners())
+        .containsExactly(worker.rpc.self());
+    assertThat(second.cluster.permits("main").tryAcquire(1)).isNull();
+
+    first.stop();
+    await().until(() -> worker.names().equals(List.of("second", "worker")));
+    assertThat(worker.cluster.membership().keeper()).isEqualTo(Optional.of("second"));
+    await().until(() -> worker.cluster.permits("main").tryAcquire(1) != null);
+  }
+
+  @Test
+  void aLeaseEndsWithItsStatementAndADrainedWorkerIsNotActive() {
+    Node coordinator = start("coordinator", Role.COORDINATOR, "secret");
+    Node worker = start("worker", Role.WORKER, "secret");
+    var statement =
+        new StatementContext(
+            "q1",
+            "coordinator",
+            "ana",
+            false,
+            Instant.EPOCH,
+            ZoneOffset.UTC,
+            ModelSettings.DEFAULT);
+    await().until(() -> worker.names().size() == 2);
+    var end = new CompletableFuture<End>();
+
+    StatementLeases.Grant grant = coordinator.cluster.leases().grant("q1");
+    StatementLeases.Lease lease = worker.cluster.leases().hold(statement, end::complete);
+    await().until(lease::isValid);
+    grant.close();
+    assertThat(end.join()).isEqualTo(End.REVOKED);
+    assertThat(lease.isValid()).isFalse();
+
+    worker.cluster.drain().join();
+    await().until(() -> coordinator.cluster.membership().activeWorkers().isEmpty());
+    assertThat(coordinator.names()).contains("worker");
+  }
+
+  @Test
+  void aNodeWithAnotherSecretIsToldSo() {
+    start("coordinator", Role.COORDINATOR, "secret").cluster.joined().join();
+    assertThatThrownBy(start("worker", Role.WORKER, "other").cluster.joined()::join)
+        .hasMessageContaining("different cluster secret");
+  }
+
+  private Node start(String name, Role role, String secret) {
+    var rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, secret));
+    var self = new Member(rpc.self(), role, Member.State.ACTIVE, 0, 0);
+    var cluster = new ControlPlane(rpc, store, new Catalog(store), self, () -> new Load(1, 2, 3));
+    cluster.start();
+    nodes.add(new Node(rpc, cluster));
+    return nodes.getLast();
+  }
+}
