@@ -35,7 +35,8 @@ public sealed interface ScanSource {
    */
   record Coordinator(String name, List<Column> columns) implements ScanSource {}
 
-  record File(String uri, long bytes) {}
+  /** {@code version} tells apart the files that a name has stood for. */
+  record File(String uri, long bytes, long version) {}
 
   enum Format {
     PARQUET,

@@ -65,6 +65,11 @@ public interface ObjectStore extends AutoCloseable {
     /** Makes the object durable and visible. */
     public abstract void finish();
 
+    /** The heap that it holds. */
+    public long retainedBytes() {
+      return 0;
+    }
+
     @Override
     public abstract void write(byte[] bytes, int offset, int length);
 

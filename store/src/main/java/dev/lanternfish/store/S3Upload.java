@@ -49,6 +49,11 @@ final class S3Upload extends ObjectStore.Upload {
   }
 
   @Override
+  public long retainedBytes() {
+    return part.length;
+  }
+
+  @Override
   public void finish() {
     if (uploadId == null) {
       request(() -> client.putObject(put -> put.bucket(bucket).key(key), body()));

@@ -1,54 +1,112 @@
 package dev.lanternfish.tables;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.tables.files.ParquetScanner;
+import dev.lanternfish.tables.iceberg.ExternalTables;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableScanner;
+import dev.lanternfish.tables.iceberg.TableSink;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.parquet.Estimator;
+import dev.lanternfish.tables.parquet.ParquetFiles;
+import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 
-/** A node's access to rows in tables and files. Thread-safe; methods block. */
-public final class Storage implements AutoCloseable {
-  public Storage(ObjectStore store, S3Settings s3) {}
+/** A node's access to the rows of tables and files. Thread-safe; methods block. */
+public final class Storage implements Scanner, AutoCloseable {
+  private final ObjectStore store;
+  private final Locations locations;
+  private final MetadataFiles metadata;
+  private final TableScanner tableScanner;
+  private final ParquetScanner parquetScanner;
 
-  /** Divides a scan of a table or of files, leaving out what its filter rules out. */
-  public List<Split> splits(Scan scan) {
-    throw SqlException.unsupported("storage, as yet,");
+  /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
+  public Storage(ObjectStore store, S3Settings s3) {
+    this.store = store;
+    locations = new Locations(store, s3);
+    metadata = new MetadataFiles(locations);
+    ParquetFiles parquet = new ParquetFiles(locations);
+    Estimator estimator = new Estimator(parquet);
+    tableScanner = new TableScanner(metadata, parquet, estimator);
+    parquetScanner = new ParquetScanner(parquet, estimator);
   }
 
-  /** Reads the scan's columns of one of its splits. */
+  @Override
+  public List<Split> splits(Scan scan) {
+    return scanner(scan).splits(scan);
+  }
+
+  @Override
   public PageSource open(Scan scan, Split split) {
-    throw SqlException.unsupported("storage, as yet,");
+    return scanner(scan).open(scan, split);
+  }
+
+  @Override
+  public TableStatistics statistics(Scan scan) {
+    return scan.source() instanceof ScanSource.Coordinator
+        ? TableStatistics.UNKNOWN
+        : scanner(scan).statistics(scan);
   }
 
   public PageSink sink(WriteTarget target) {
-    throw SqlException.unsupported("storage, as yet,");
-  }
-
-  /** Estimates for the files that the scan's filter leaves. */
-  public TableStatistics statistics(Scan scan) {
-    throw SqlException.unsupported("storage, as yet,");
+    return new TableSink(locations, metadata, target);
   }
 
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
   public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone) {
-    throw SqlException.unsupported("storage, as yet,");
+    if (!options.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "read_" + format + " takes no options");
+    }
+    if (format.equals("iceberg")) {
+      return ExternalTables.open(locations, metadata, path);
+    }
+    List<ScanSource.File> files = locations.resolve(path).expand();
+    return new ScanSource.Files(
+        path, parquetScanner.columns(files), ScanSource.Format.PARQUET, files, Map.of());
   }
 
   /** Opens a file on this node or on S3, for COPY FROM. */
-  public java.io.InputStream readFile(String path) {
-    throw SqlException.unsupported("storage, as yet,");
+  public InputStream readFile(String path) {
+    Location file = locations.resolve(path);
+    return file.stream(file.size());
   }
 
   /** Starts a file on this node or on S3, for COPY TO. */
   public ObjectStore.Upload writeFile(String path) {
-    throw SqlException.unsupported("storage, as yet,");
+    Location file = locations.resolve(path);
+    return file.store().create(file.key());
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    locations.close();
+  }
+
+  ObjectStore store() {
+    return store;
+  }
+
+  MetadataFiles metadata() {
+    return metadata;
+  }
+
+  private Scanner scanner(Scan scan) {
+    return switch (scan.source()) {
+      case ScanSource.Table _ -> tableScanner;
+      case ScanSource.Files _ -> parquetScanner;
+      case ScanSource.Coordinator rows ->
+          throw new IllegalArgumentException(rows.name() + " is not stored");
+    };
+  }
 }

@@ -1,55 +1,122 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.SqlException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.Partitioning;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.iceberg.TableScanner;
+import dev.lanternfish.tables.iceberg.TableSink;
+import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Expressions;
 
 /** A table as a transaction sees it at one moment. Immutable. */
 public final class Table {
+  private static final long SMALL_FILE_BYTES = 32 << 20;
+
+  private final TableEntry entry;
+  private final MetadataFiles files;
+  private final FileNames names;
+  private final TableMetadata metadata;
+
+  Table(TableEntry entry, MetadataFiles files, FileNames names) {
+    this.entry = entry;
+    this.files = files;
+    this.names = names;
+    this.metadata = files.table(entry.metadataLocation());
+  }
+
   public TableName name() {
-    throw SqlException.unsupported("storage, as yet,");
+    return entry.name();
   }
 
   /** Stays the same through renames. */
   public String id() {
-    throw SqlException.unsupported("storage, as yet,");
+    return metadata.uuid();
   }
 
   public List<TableColumn> columns() {
-    throw SqlException.unsupported("storage, as yet,");
+    return schema().columns();
   }
 
   /** The options of CREATE TABLE that make a table like this one. */
-  public java.util.Map<String, String> options() {
-    throw SqlException.unsupported("storage, as yet,");
+  public Map<String, String> options() {
+    return metadata.spec().isPartitioned()
+        ? Map.of(TableEditor.PARTITIONING, Partitioning.format(metadata.spec()))
+        : Map.of();
   }
 
   public ScanSource.Table source() {
-    throw SqlException.unsupported("storage, as yet,");
+    return new ScanSource.Table(name().name(), schema().plainColumns(), entry.metadataLocation());
   }
 
   public WriteTarget writeTarget() {
-    throw SqlException.unsupported("storage, as yet,");
+    byte[] descriptor = Json.write(new TableSink.Descriptor(entry.metadataLocation(), names));
+    return new WriteTarget(name().name(), schema().plainColumns(), new String(descriptor, UTF_8));
   }
 
   public long rows() {
-    throw SqlException.unsupported("storage, as yet,");
+    return total(SnapshotSummary.TOTAL_RECORDS_PROP);
   }
 
   public long bytes() {
-    throw SqlException.unsupported("storage, as yet,");
+    return total(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
   }
 
   /** The data files, named as the hidden file column names them. */
   public List<String> files() {
-    throw SqlException.unsupported("storage, as yet,");
+    return dataFiles().map(DataFile::location).toList();
   }
 
-  /**
-   * The data files that are worth rewriting together. Scan them, write the rows, and replace them.
-   */
+  /** The small data files that share a partition with another. Compaction rewrites these. */
   public List<String> smallFiles() {
-    throw SqlException.unsupported("storage, as yet,");
+    return dataFiles()
+        .filter(file -> file.fileSizeInBytes() < SMALL_FILE_BYTES)
+        .collect(
+            Collectors.groupingBy(
+                file -> metadata.spec().partitionToPath(file.partition()),
+                TreeMap::new,
+                Collectors.toList()))
+        .values()
+        .stream()
+        .filter(partition -> partition.size() > 1)
+        .flatMap(partition -> partition.stream().map(DataFile::location))
+        .toList();
+  }
+
+  TableMetadata metadata() {
+    return metadata;
+  }
+
+  String metadataLocation() {
+    return entry.metadataLocation();
+  }
+
+  TableSchema schema() {
+    return TableSchema.of(metadata);
+  }
+
+  private Stream<DataFile> dataFiles() {
+    return TableScanner.plan(files, metadata, Expressions.alwaysTrue()).stream()
+        .map(FileScanTask::file);
+  }
+
+  private long total(String property) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    return snapshot == null ? 0 : Long.parseLong(snapshot.summary().getOrDefault(property, "0"));
   }
 }

@@ -1,29 +1,86 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import java.time.Instant;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** A coordinator's way to the catalog's tables. Thread-safe. */
 public final class Tables {
-  public Tables(Storage storage, Catalog catalog) {}
+  private final Storage storage;
+  private final Catalog catalog;
+  private final Collector collector;
+  private final Map<Transaction, Long> openVersions = new ConcurrentHashMap<>();
+
+  public Tables(Storage storage, Catalog catalog) {
+    this.storage = storage;
+    this.catalog = catalog;
+    this.collector = new Collector(this, catalog);
+  }
 
   /** Starts a transaction that sees every commit acknowledged so far. */
   public Transaction begin() {
-    throw SqlException.unsupported("storage, as yet,");
+    return begin(catalog.snapshot());
   }
 
   /** Starts a transaction on an earlier catalog version, which must have been pinned since. */
   public Transaction beginAt(long version) {
-    throw SqlException.unsupported("storage, as yet,");
+    Retention.requireKept(catalog.snapshot(), version);
+    return begin(catalog.snapshotAt(version));
   }
 
   /** Once committed, keeps the files of a catalog version, and those written on it, for a job. */
   public static Change pin(String holder, long version) {
-    throw SqlException.unsupported("storage, as yet,");
+    return Change.NONE.put(Retention.JOB_PINS + holder, version);
   }
 
   public static Change unpin(String holder) {
-    throw SqlException.unsupported("storage, as yet,");
+    return Change.NONE.delete(Retention.JOB_PINS + holder);
+  }
+
+  /**
+   * Protects this coordinator's open transactions for another day, and deletes what has been
+   * garbage for a day. Every coordinator calls it, at least hourly. Returns the files deleted.
+   */
+  public int collectGarbage() {
+    return collectGarbage(Instant.now());
+  }
+
+  int collectGarbage(Instant now) {
+    return collector.collect(now);
+  }
+
+  private Transaction begin(CatalogSnapshot base) {
+    Transaction transaction = new Transaction(this, storage, base);
+    openVersions.put(transaction, base.version());
+    return transaction;
+  }
+
+  CatalogSnapshot commit(long baseVersion, Function<CatalogSnapshot, Change> update) {
+    return catalog.commit(
+        newest -> {
+          Retention.requireKept(newest, baseVersion);
+          return update.apply(newest);
+        });
+  }
+
+  void forget(Transaction transaction) {
+    openVersions.remove(transaction);
+  }
+
+  OptionalLong oldestOpenVersion() {
+    return openVersions.values().stream().mapToLong(Long::longValue).min();
+  }
+
+  Storage storage() {
+    return storage;
+  }
+
+  Catalog catalog() {
+    return catalog;
   }
 }

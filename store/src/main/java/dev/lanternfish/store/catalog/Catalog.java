@@ -8,6 +8,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogLog.Entry;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -81,6 +82,21 @@ public final class Catalog {
       current = before(current);
     }
     return current;
+  }
+
+  /** The version that was the newest at a time, by the store's clock. */
+  public long versionAt(Instant time) {
+    long low = CatalogSnapshot.ABSENT;
+    long high = snapshot().version();
+    while (low < high) {
+      long middle = high - (high - low) / 2;
+      if (log.writtenAt(middle).orElseThrow(() -> unreadable(middle)).isAfter(time)) {
+        high = middle - 1;
+      } else {
+        low = middle;
+      }
+    }
+    return low;
   }
 
   /** The version before this one. */

@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -69,6 +70,10 @@ final class CatalogLog {
 
   Optional<Entry> read(long number) {
     return read(key(ENTRIES, number), Entry.class);
+  }
+
+  Optional<Instant> writtenAt(long number) {
+    return store.stat(key(ENTRIES, number)).map(ObjectStore.Listed::modified);
   }
 
   boolean putIfAbsent(long number, Entry entry) {

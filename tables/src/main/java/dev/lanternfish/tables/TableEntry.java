@@ -1,0 +1,33 @@
+package dev.lanternfish.tables;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.net.URLEncoder;
+import java.util.Collection;
+import java.util.Optional;
+
+/** What the catalog holds for a table: where its current Iceberg metadata file is. */
+record TableEntry(TableName name, String metadataLocation) {
+  static final String PREFIX = "table/";
+
+  static String key(TableName name) {
+    return PREFIX
+        + URLEncoder.encode(name.schema(), UTF_8)
+        + "/"
+        + URLEncoder.encode(name.name(), UTF_8);
+  }
+
+  static Optional<TableEntry> find(CatalogSnapshot catalog, TableName name) {
+    return catalog.get(key(name), TableEntry.class);
+  }
+
+  static Collection<TableEntry> all(CatalogSnapshot catalog) {
+    return catalog.list(PREFIX, TableEntry.class).values();
+  }
+
+  Change put() {
+    return Change.NONE.put(key(name), this);
+  }
+}

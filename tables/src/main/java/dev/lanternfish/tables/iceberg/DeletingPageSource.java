@@ -1,0 +1,161 @@
+package dev.lanternfish.tables.iceberg;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.parquet.Channel;
+import dev.lanternfish.tables.parquet.FileColumn;
+import dev.lanternfish.tables.parquet.Footer;
+import dev.lanternfish.tables.parquet.LazyPage;
+import dev.lanternfish.tables.parquet.ParquetFiles;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.spi.connector.SourcePage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
+
+/** Reads a split without the rows that Iceberg's position and equality delete files remove. */
+final class DeletingPageSource implements PageSource {
+  private static final int MAX_DELETED_KEYS = 500_000;
+
+  /** Rows are deleted if they hold one of the keys in the channels from {@code firstChannel}. */
+  private record Keys(int firstChannel, List<SqlType> types, Set<List<@Nullable Object>> deleted) {}
+
+  private final ParquetFiles parquet;
+  private final int visibleChannels;
+  private final Roaring64Bitmap positions = new Roaring64Bitmap();
+  private final Map<List<Integer>, Keys> keysByFields = new HashMap<>();
+  private final PageSource rows;
+
+  DeletingPageSource(
+      ParquetFiles parquet,
+      Split split,
+      List<BlockMetadata> rowGroups,
+      List<Channel> visible,
+      BiFunction<ScanSource.File, Integer, FileColumn> locate) {
+    this.parquet = parquet;
+    visibleChannels = visible.size();
+    List<Channel> channels = new ArrayList<>(visible);
+    channels.add(Channel.Hidden.ROW_NUMBER);
+    for (Split.DeleteFile delete : split.deletes()) {
+      List<Integer> fields = delete.equalityFields();
+      if (fields.isEmpty()) {
+        loadPositions(delete.file(), split.file().uri());
+        continue;
+      }
+      Keys keys = keysByFields.get(fields);
+      if (keys == null) {
+        List<FileColumn> columns =
+            fields.stream().map(id -> locate.apply(split.file(), id)).toList();
+        keys =
+            new Keys(
+                channels.size(), columns.stream().map(FileColumn::type).toList(), new HashSet<>());
+        keysByFields.put(fields, keys);
+        channels.addAll(columns);
+      }
+      loadKeys(
+          delete.file(),
+          fields.stream().map(id -> locate.apply(delete.file(), id)).toList(),
+          keys.deleted());
+    }
+    rows = parquet.read(split.file(), rowGroups, channels);
+  }
+
+  private void loadPositions(ScanSource.File file, String dataFile) {
+    Footer footer = parquet.footer(file);
+    NestedField path = MetadataColumns.DELETE_FILE_PATH;
+    NestedField position = MetadataColumns.DELETE_FILE_POS;
+    forEachRow(
+        file,
+        List.of(
+            new FileColumn(path, SqlType.TEXT, requireNonNull(footer.byName(path.name()))),
+            new FileColumn(
+                position, SqlType.BIGINT, requireNonNull(footer.byName(position.name())))),
+        row -> {
+          if (dataFile.equals(row.getFirst())) {
+            positions.addLong((Long) requireNonNull(row.getLast()));
+          }
+        });
+  }
+
+  private void loadKeys(
+      ScanSource.File file, List<FileColumn> columns, Set<List<@Nullable Object>> deleted) {
+    forEachRow(
+        file,
+        columns,
+        row -> {
+          if (deleted.add(row) && deleted.size() > MAX_DELETED_KEYS) {
+            throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "more than "
+                    + MAX_DELETED_KEYS
+                    + " equality deletes apply to one data file; compact the table with the engine that owns it");
+          }
+        });
+  }
+
+  private void forEachRow(
+      ScanSource.File file, List<FileColumn> columns, Consumer<List<@Nullable Object>> action) {
+    List<SqlType> types = columns.stream().map(FileColumn::type).toList();
+    try (PageSource pages =
+        parquet.read(file, parquet.footer(file).rowGroups(), List.copyOf(columns))) {
+      for (SourcePage page = pages.next(); page != null; page = pages.next()) {
+        Values.rows(types, page.getPage()).forEach(action);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable SourcePage next() {
+    for (SourcePage next = rows.next(); next != null; next = rows.next()) {
+      SourcePage page = next;
+      int[] kept =
+          IntStream.range(0, page.getPositionCount())
+              .filter(position -> !isDeleted(page, position))
+              .toArray();
+      if (kept.length > 0) {
+        page.selectPositions(kept, 0, kept.length);
+        return new LazyPage(page, visibleChannels, page::getBlock);
+      }
+    }
+    return null;
+  }
+
+  private boolean isDeleted(SourcePage page, int position) {
+    if (positions.contains(BIGINT.getLong(page.getBlock(visibleChannels), position))) {
+      return true;
+    }
+    for (Keys keys : keysByFields.values()) {
+      List<@Nullable Object> key = new ArrayList<>();
+      for (SqlType type : keys.types()) {
+        key.add(Values.read(type, page.getBlock(keys.firstChannel() + key.size()), position));
+      }
+      if (keys.deleted().contains(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.lanternfish.tables.iceberg;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.tables.schema.IcebergTypes;
+import dev.lanternfish.tables.schema.TableSchema;
+import io.trino.spi.Page;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts the rows of a page into a table's partitions. */
+final class Partitioner {
+  private record Part(int channel, SqlType type, Function<Object, Object> transform) {}
+
+  private final List<Part> parts = new ArrayList<>();
+
+  @SuppressWarnings("unchecked") // Iceberg's own values go in.
+  Partitioner(PartitionSpec spec, TableSchema schema) {
+    for (PartitionField field : spec.fields()) {
+      NestedField source = schema.iceberg().findField(field.sourceId());
+      int channel = schema.indexOf(source.name());
+      parts.add(
+          new Part(
+              channel,
+              schema.type(channel),
+              ((Transform<Object, Object>) field.transform()).bind(source.type())));
+    }
+  }
+
+  /** The rows for each partition's values, copied, so that keeping them keeps no more than them. */
+  Map<List<@Nullable Object>, Page> divide(Page page) {
+    Map<List<@Nullable Object>, IntArrayList> positions = new LinkedHashMap<>();
+    for (int position = 0; position < page.getPositionCount(); position++) {
+      positions.computeIfAbsent(key(page, position), _ -> new IntArrayList()).add(position);
+    }
+    Map<List<@Nullable Object>, Page> pages = new LinkedHashMap<>();
+    positions.forEach(
+        (key, rows) -> pages.put(key, page.copyPositions(rows.elements(), 0, rows.size())));
+    return pages;
+  }
+
+  private List<@Nullable Object> key(Page page, int position) {
+    List<@Nullable Object> key = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      Object value = Values.read(part.type(), page.getBlock(part.channel()), position);
+      key.add(
+          value == null ? null : part.transform().apply(IcebergTypes.value(part.type(), value)));
+    }
+    return key;
+  }
+}

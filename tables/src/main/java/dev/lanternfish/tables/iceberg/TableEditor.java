@@ -1,0 +1,189 @@
+package dev.lanternfish.tables.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one version of a table from another. Each method stores a new metadata file and returns its
+ * location; nobody sees it until the catalog points there.
+ */
+public final class TableEditor {
+  public static final String PARTITIONING = "partitioning";
+  private static final Map<String, String> PROPERTIES =
+      Map.of(
+          TableProperties.FORMAT_VERSION, "2", TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1");
+
+  private final MetadataFiles files;
+  private final FileNames names;
+
+  public TableEditor(MetadataFiles files, FileNames names) {
+    this.files = files;
+    this.names = names;
+  }
+
+  public String create(ObjectStore store, List<TableColumn> columns, Map<String, String> options) {
+    for (String option : options.keySet()) {
+      if (!option.equals(PARTITIONING)) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "unrecognized parameter \"" + option + "\"; a table takes only partitioning");
+      }
+    }
+    TableSchema schema = TableSchema.create(columns);
+    return store(
+        TableMetadata.newTableMetadata(
+            schema.iceberg(),
+            Partitioning.parse(options.getOrDefault(PARTITIONING, "").strip(), schema),
+            SortOrder.unsorted(),
+            store.uri(FileNames.ROOT + UUID.randomUUID()),
+            schema.properties(PROPERTIES)));
+  }
+
+  /** Replaces the column at a position, removes it (null), or adds one at the end. */
+  public String setColumn(TableMetadata table, int position, @Nullable TableColumn column) {
+    TableSchema before = TableSchema.of(table);
+    TableSchema after = before.with(position, column, table.lastColumnId());
+    for (PartitionField field : table.spec().fields()) {
+      if (after.iceberg().findField(field.sourceId()) == null) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "the table is partitioned by column \"" + before.field(position).name() + "\"");
+      }
+    }
+    return store(
+        table
+            .updateSchema(after.iceberg())
+            .replaceProperties(after.properties(table.properties())));
+  }
+
+  public String append(TableMetadata table, List<WrittenFile> added) {
+    return snapshot(
+        table,
+        staged -> {
+          AppendFiles append = staged.newAppend();
+          added.forEach(file -> append.appendFile(dataFile(table, file)));
+          return append;
+        });
+  }
+
+  /** Empty if one of the files to remove is no longer in the table. */
+  public Optional<String> replace(
+      TableMetadata table, Set<String> removed, List<WrittenFile> added) {
+    List<DataFile> found =
+        TableScanner.plan(files, table, Expressions.alwaysTrue()).stream()
+            .map(FileScanTask::file)
+            .filter(file -> removed.contains(file.location()))
+            .toList();
+    if (found.size() != removed.size()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        snapshot(
+            table,
+            staged -> {
+              OverwriteFiles overwrite = staged.newOverwrite();
+              found.forEach(overwrite::deleteFile);
+              added.forEach(file -> overwrite.addFile(dataFile(table, file)));
+              return overwrite;
+            }));
+  }
+
+  public String truncate(TableMetadata table) {
+    return snapshot(
+        table, staged -> staged.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
+  }
+
+  private static DataFile dataFile(TableMetadata table, WrittenFile file) {
+    return (DataFile)
+        ContentFileParser.fromJson(
+            Json.read(file.description().getBytes(), JsonNode.class), table.specsById());
+  }
+
+  /** Only the new snapshot is kept: older ones live on in the catalog's older versions. */
+  private String snapshot(TableMetadata table, Function<BaseTable, SnapshotUpdate<?>> change) {
+    Staging staging = new Staging(table);
+    SnapshotUpdate<?> update = change.apply(new BaseTable(staging, table.uuid(), _ -> {}));
+    update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
+    update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
+    update.commit();
+    long current = staging.current().currentSnapshot().snapshotId();
+    return store(staging.current().removeSnapshotsIf(snapshot -> snapshot.snapshotId() != current));
+  }
+
+  private String store(TableMetadata table) {
+    String uri = names.metadata(table, UUID.randomUUID() + ".metadata.json");
+    files.write(uri, TableMetadataParser.toJson(table).getBytes(UTF_8));
+    return uri;
+  }
+
+  /** Lets Iceberg commit to memory. */
+  private final class Staging implements TableOperations {
+    private TableMetadata current;
+
+    Staging(TableMetadata current) {
+      this.current = current;
+    }
+
+    @Override
+    public TableMetadata current() {
+      return current;
+    }
+
+    @Override
+    public TableMetadata refresh() {
+      return current;
+    }
+
+    @Override
+    public void commit(TableMetadata base, TableMetadata next) {
+      current = next;
+    }
+
+    @Override
+    public FileIO io() {
+      return files;
+    }
+
+    @Override
+    public String metadataFileLocation(String name) {
+      return names.metadata(current, name);
+    }
+
+    @Override
+    public LocationProvider locationProvider() {
+      throw new UnsupportedOperationException("data files are named by the sink");
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.lanternfish.tables.iceberg;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TableStatistics;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.Scanner;
+import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.parquet.Channel;
+import dev.lanternfish.tables.parquet.Estimator;
+import dev.lanternfish.tables.parquet.FileColumn;
+import dev.lanternfish.tables.parquet.Footer;
+import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.parquet.RowGroupMetrics;
+import dev.lanternfish.tables.schema.Pruning;
+import dev.lanternfish.tables.schema.TableSchema;
+import io.trino.parquet.metadata.BlockMetadata;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.io.ColumnIO;
+import org.jspecify.annotations.Nullable;
+
+/** Scans of Iceberg tables, ours or another engine's. Planning reads manifests and no data file. */
+public final class TableScanner implements Scanner {
+  /** The size of a split where the manifest does not say where row groups start. */
+  private static final long BLIND_SPLIT_BYTES = 32 << 20;
+
+  private final MetadataFiles metadata;
+  private final ParquetFiles parquet;
+  private final Estimator estimator;
+
+  public TableScanner(MetadataFiles metadata, ParquetFiles parquet, Estimator estimator) {
+    this.metadata = metadata;
+    this.parquet = parquet;
+    this.estimator = estimator;
+  }
+
+  /** The data files that partitions and bounds do not rule out. */
+  public static List<FileScanTask> plan(
+      MetadataFiles files, TableMetadata table, Expression filter) {
+    try (CloseableIterable<FileScanTask> tasks =
+        new BaseTable(new StaticTableOperations(table, files), table.uuid(), _ -> {})
+            .newScan()
+            .filter(filter)
+            .includeColumnStats()
+            .planWith(MoreExecutors.newDirectExecutorService())
+            .planFiles()) {
+      return Lists.newArrayList(tasks);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<FileScanTask> plan(Scan scan) {
+    TableMetadata table = table(scan);
+    Predicate<String> named = Pruning.files(scan);
+    return plan(metadata, table, Pruning.of(scan, TableSchema.of(table))).stream()
+        .filter(task -> named.test(task.file().location()))
+        .toList();
+  }
+
+  @Override
+  public List<Split> splits(Scan scan) {
+    List<Split> splits = new ArrayList<>();
+    for (FileScanTask task : plan(scan)) {
+      ScanSource.File file = file(task.file());
+      List<Split.DeleteFile> deletes =
+          task.deletes().stream()
+              .map(
+                  delete ->
+                      new Split.DeleteFile(
+                          file(delete),
+                          delete.content() == FileContent.EQUALITY_DELETES
+                              ? delete.equalityFieldIds()
+                              : List.of()))
+              .toList();
+      // The ranges cover the whole file, so each row group is read once whatever the offsets say.
+      long start = 0;
+      for (long end : splitEnds(task.file())) {
+        long rows =
+            Math.max(
+                1, Math.round((double) task.file().recordCount() * (end - start) / file.bytes()));
+        splits.add(new Split(file, start, end - start, rows, deletes));
+        start = end;
+      }
+    }
+    return splits;
+  }
+
+  private static long[] splitEnds(DataFile file) {
+    long size = file.fileSizeInBytes();
+    LongStream starts =
+        file.splitOffsets() == null
+            ? LongStream.iterate(0, start -> start < size, start -> start + BLIND_SPLIT_BYTES)
+            : file.splitOffsets().stream().mapToLong(Long::longValue).sorted();
+    return LongStream.concat(starts.skip(1), LongStream.of(size)).toArray();
+  }
+
+  @Override
+  public PageSource open(Scan scan, Split split) {
+    TableMetadata table = table(scan);
+    TableSchema schema = TableSchema.of(table);
+    List<FileColumn> columns = locate(table, schema, split.file());
+    List<BlockMetadata> rowGroups =
+        RowGroupMetrics.matching(
+            parquet.rowGroups(split), schema.iceberg(), columns, Pruning.of(scan, schema));
+    List<Channel> channels = Channel.of(scan, columns);
+    return split.deletes().isEmpty()
+        ? parquet.read(split.file(), rowGroups, channels)
+        : new DeletingPageSource(
+            parquet, split, rowGroups, channels, (file, id) -> locate(table, file, id));
+  }
+
+  @Override
+  public TableStatistics statistics(Scan scan) {
+    List<DataFile> files = plan(scan).stream().map(FileScanTask::file).toList();
+    if (files.isEmpty()) {
+      return new TableStatistics(0, Map.of());
+    }
+    TableMetadata table = table(scan);
+    ScanSource.File largest =
+        file(Collections.max(files, Comparator.comparingLong(DataFile::recordCount)));
+    return estimator.estimate(scan, files, largest, locate(table, TableSchema.of(table), largest));
+  }
+
+  private TableMetadata table(Scan scan) {
+    return metadata.table(((ScanSource.Table) scan.source()).metadataLocation());
+  }
+
+  private List<FileColumn> locate(TableMetadata table, TableSchema schema, ScanSource.File file) {
+    Footer footer = parquet.footer(file);
+    return FileColumn.locate(schema, field -> find(table, footer, field));
+  }
+
+  /** A column that equality deletes name, which may have been dropped since. */
+  private FileColumn locate(TableMetadata table, ScanSource.File file, int id) {
+    NestedField field =
+        Stream.concat(Stream.of(table.schema()), table.schemas().reversed().stream())
+            .map(schema -> schema.asStruct().field(id))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow(() -> SqlException.unsupported("an equality delete on a nested field"));
+    return new FileColumn(
+        field, TableSchema.column(table, field).type(), find(table, parquet.footer(file), field));
+  }
+
+  private static @Nullable ColumnIO find(TableMetadata table, Footer footer, NestedField field) {
+    ColumnIO column =
+        footer.hasFieldIds() ? footer.byId(field.fieldId()) : findByMapping(table, footer, field);
+    if (column == null && (field.initialDefault() != null || isIdentityPartition(table, field))) {
+      throw SqlException.unsupported(
+          "reading column \""
+              + field.name()
+              + "\" from an Iceberg default or partition value rather than from the data file");
+    }
+    return column;
+  }
+
+  /** Files that were imported into a table have names only. */
+  private static @Nullable ColumnIO findByMapping(
+      TableMetadata table, Footer footer, NestedField field) {
+    String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (mapping == null) {
+      throw SqlException.unsupported(
+          "an Iceberg data file with neither field ids nor a name mapping");
+    }
+    MappedField mapped = NameMappingParser.fromJson(mapping).find(field.fieldId());
+    return mapped == null
+        ? null
+        : mapped.names().stream()
+            .map(footer::byName)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private static boolean isIdentityPartition(TableMetadata table, NestedField field) {
+    return table.specs().stream()
+        .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId()));
+  }
+
+  private static ScanSource.File file(ContentFile<?> file) {
+    if (file.format() != FileFormat.PARQUET) {
+      throw SqlException.unsupported(
+          file.format() == FileFormat.PUFFIN
+              ? "an Iceberg deletion vector"
+              : "an Iceberg file in " + file.format() + " format");
+    }
+    return new ScanSource.File(file.location(), file.fileSizeInBytes(), 0);
+  }
+}

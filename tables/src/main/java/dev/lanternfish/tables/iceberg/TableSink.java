@@ -1,0 +1,171 @@
+package dev.lanternfish.tables.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.PageSink;
+import dev.lanternfish.tables.WrittenFile;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.parquet.FileColumn;
+import dev.lanternfish.tables.parquet.Footer;
+import dev.lanternfish.tables.parquet.ParquetFileWriter;
+import dev.lanternfish.tables.parquet.RowGroupMetrics;
+import dev.lanternfish.tables.schema.TableSchema;
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a file for each partition. A partition's first rows wait as pages, so that thousands of
+ * small partitions need no writer each. At the memory limit, the largest partition ends its file.
+ */
+public final class TableSink implements PageSink {
+  private static final Logger LOG = LoggerFactory.getLogger(TableSink.class);
+  private static final long FILE_BYTES = 128 << 20;
+  private static final long WAITING_BYTES = 512 << 10;
+
+  /** What {@link WriteTarget#descriptor} holds. */
+  public record Descriptor(String metadataLocation, FileNames names) {}
+
+  private final Locations locations;
+  private final TableMetadata table;
+  private final TableSchema schema;
+  private final FileNames names;
+  private final Partitioner partitioner;
+  private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
+  private final List<WrittenFile> written = new ArrayList<>();
+  private final List<Location> unclaimed = new ArrayList<>();
+
+  public TableSink(Locations locations, MetadataFiles metadata, WriteTarget target) {
+    Descriptor descriptor = Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
+    this.locations = locations;
+    table = metadata.table(descriptor.metadataLocation());
+    schema = TableSchema.of(table);
+    names = descriptor.names();
+    partitioner = new Partitioner(table.spec(), schema);
+  }
+
+  @Override
+  public void append(Page page) {
+    partitioner
+        .divide(page)
+        .forEach((key, rows) -> open.computeIfAbsent(key, OpenFile::new).append(rows));
+    for (long excess = retainedBytes() - MEMORY_LIMIT; excess > 0; ) {
+      OpenFile largest =
+          Collections.max(open.values(), Comparator.comparingLong(file -> file.retainedBytes));
+      excess -= largest.retainedBytes;
+      largest.finish();
+    }
+  }
+
+  @Override
+  public long retainedBytes() {
+    return open.values().stream().mapToLong(file -> file.retainedBytes).sum();
+  }
+
+  @Override
+  public void flush() {
+    List.copyOf(open.values()).forEach(OpenFile::finish);
+  }
+
+  @Override
+  public List<WrittenFile> finish() {
+    flush();
+    unclaimed.clear();
+    return List.copyOf(written);
+  }
+
+  @Override
+  public void close() {
+    open.values().forEach(OpenFile::discard);
+    open.clear();
+    try {
+      unclaimed.forEach(file -> file.store().delete(file.key()));
+    } catch (StoreException e) {
+      LOG.warn("Left the files of a failed write to the collector: {}", e.getMessage());
+    }
+    unclaimed.clear();
+  }
+
+  private final class OpenFile {
+    private final List<@Nullable Object> key;
+    private final String uri = names.data(table);
+    private final List<Page> waiting = new ArrayList<>();
+    private @Nullable ParquetFileWriter writer;
+    private long retainedBytes;
+
+    OpenFile(List<@Nullable Object> key) {
+      this.key = key;
+    }
+
+    void append(Page page) {
+      waiting.add(page);
+      retainedBytes += page.getRetainedSizeInBytes();
+      if ((writer != null || retainedBytes >= WAITING_BYTES)
+          && write().writtenBytes() >= FILE_BYTES) {
+        finish();
+      }
+    }
+
+    private ParquetFileWriter write() {
+      if (writer == null) {
+        Location location = locations.resolve(uri);
+        writer = new ParquetFileWriter(location.store().create(location.key()), schema);
+        unclaimed.add(location);
+      }
+      waiting.forEach(writer::append);
+      waiting.clear();
+      // Never less than what opened the writer, which bounds the number of open files.
+      retainedBytes = Math.max(WAITING_BYTES, writer.retainedBytes());
+      return writer;
+    }
+
+    void finish() {
+      try (ParquetFileWriter file = write()) {
+        Footer footer = file.finish();
+        PartitionData partition = new PartitionData(table.spec().partitionType());
+        for (int i = 0; i < key.size(); i++) {
+          partition.set(i, key.get(i));
+        }
+        DataFile described =
+            DataFiles.builder(table.spec())
+                .withPath(uri)
+                .withPartition(partition)
+                .withFileSizeInBytes(file.writtenBytes())
+                .withMetrics(
+                    RowGroupMetrics.of(
+                        footer.rowGroups(),
+                        FileColumn.locate(schema, field -> footer.byId(field.fieldId()))))
+                .withSplitOffsets(footer.rowGroups().stream().map(Footer::start).toList())
+                .build();
+        written.add(
+            new WrittenFile(
+                described.recordCount(),
+                Slices.utf8Slice(ContentFileParser.toJson(described, table.spec()))));
+      }
+      open.remove(key);
+    }
+
+    void discard() {
+      if (writer != null) {
+        writer.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Iceberg tables: their metadata, changes, scans and data files. */
+package dev.lanternfish.tables.iceberg;

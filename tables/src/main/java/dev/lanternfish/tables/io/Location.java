@@ -1,0 +1,119 @@
+package dev.lanternfish.tables.io;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import java.io.BufferedInputStream;
+import java.io.InputStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A key in some store, which may stand for a file, a folder or a pattern. */
+public record Location(ObjectStore store, String key) {
+  private static final int MAX_FILES = 100_000;
+  private static final int STREAM_BUFFER_BYTES = 1 << 20;
+
+  public String uri() {
+    return store.uri(key);
+  }
+
+  public long size() {
+    return store.stat(key).orElseThrow(() -> StoreException.missing(uri())).size();
+  }
+
+  /** Reads the first {@code size} bytes, in order. */
+  public InputStream stream(long size) {
+    return new BufferedInputStream(new RangeStream(store.open(key), size), STREAM_BUFFER_BYTES);
+  }
+
+  /**
+   * The file of this name, or else the files that it matches as a pattern: {@code *} and {@code ?}
+   * within a name, {@code **} across folders. A folder stands for all files below it. Patterns skip
+   * empty files and names that start with a dot or an underscore, as Spark's markers do.
+   */
+  public List<ScanSource.File> expand() {
+    Optional<ObjectStore.Listed> exact = key.isEmpty() ? Optional.empty() : store.stat(key);
+    if (exact.isPresent()) {
+      return List.of(file(exact.get()));
+    }
+    String glob = key.contains("*") || key.contains("?") ? key : key.replaceFirst("/*$", "/**");
+    String prefix = glob.replaceFirst("[*?].*", "");
+    int folderEnd = prefix.lastIndexOf('/');
+    Pattern pattern = regex(glob);
+    List<ScanSource.File> files =
+        store.list(prefix).stream()
+            .filter(found -> found.size() > 0 && pattern.matcher(found.key()).matches())
+            .filter(found -> !("/" + found.key().substring(folderEnd + 1)).matches(".*/[._].*"))
+            .map(this::file)
+            .toList();
+    if (files.isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_FILE, "no file matches \"" + uri() + "\"");
+    }
+    if (files.size() > MAX_FILES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "\"" + uri() + "\" matches more than " + MAX_FILES + " files");
+    }
+    return files;
+  }
+
+  private ScanSource.File file(ObjectStore.Listed listed) {
+    long version = ChronoUnit.MICROS.between(Instant.EPOCH, listed.modified());
+    return new ScanSource.File(store.uri(listed.key()), listed.size(), version);
+  }
+
+  private static Pattern regex(String glob) {
+    return Pattern.compile(
+        Pattern.compile("\\*\\*/|\\*\\*+|\\*|\\?|[^*?]+")
+            .matcher(glob)
+            .results()
+            .map(
+                part ->
+                    switch (part.group()) {
+                      case "**/" -> "(?:.*/)?";
+                      case "*" -> "[^/]*";
+                      case "?" -> "[^/]";
+                      default -> part.group().startsWith("*") ? ".*" : Pattern.quote(part.group());
+                    })
+            .collect(Collectors.joining()));
+  }
+
+  private static final class RangeStream extends InputStream {
+    private final ObjectStore.Reader reader;
+    private final long size;
+    private long position;
+
+    RangeStream(ObjectStore.Reader reader, long size) {
+      this.reader = reader;
+      this.size = size;
+    }
+
+    @Override
+    public int read() {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) {
+      if (position == size) {
+        return -1;
+      }
+      int count = (int) Math.min(length, size - position);
+      reader.readFully(position, buffer, offset, count);
+      position += count;
+      return count;
+    }
+
+    @Override
+    public void close() {
+      reader.close();
+    }
+  }
+}

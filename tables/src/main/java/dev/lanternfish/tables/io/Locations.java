@@ -1,0 +1,60 @@
+package dev.lanternfish.tables.io;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.S3Store;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds the store that holds a path or URI. */
+public final class Locations implements AutoCloseable {
+  private static final Pattern S3 = Pattern.compile("s3[an]?://([^/]+)/?(.*)");
+  private static final ObjectStore LOCAL = new DirectoryStore(Path.of("/"));
+  private static final int MAX_BUCKETS = 64;
+
+  private final ObjectStore own;
+  private final S3Settings s3;
+  private final Map<String, ObjectStore> buckets = new ConcurrentHashMap<>();
+
+  public Locations(ObjectStore own, S3Settings s3) {
+    this.own = own;
+    this.s3 = s3;
+  }
+
+  public Location resolve(String uri) {
+    String root = own.uri("");
+    if (uri.startsWith(root) && !uri.contains("..")) {
+      return new Location(own, uri.substring(root.length()));
+    }
+    Matcher bucket = S3.matcher(uri);
+    if (bucket.matches()) {
+      return new Location(bucket(bucket.group(1)), bucket.group(2));
+    }
+    String path = uri.replaceFirst("^file:(//)?", "");
+    if (!path.startsWith("/")) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"" + uri + "\" is neither an absolute path nor s3://bucket/key");
+    }
+    return new Location(LOCAL, Path.of(path).normalize().toString().substring(1));
+  }
+
+  private ObjectStore bucket(String name) {
+    if (buckets.size() >= MAX_BUCKETS && !buckets.containsKey(name)) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a node can use at most " + MAX_BUCKETS + " S3 buckets");
+    }
+    return buckets.computeIfAbsent(name, _ -> new S3Store(name, "", s3));
+  }
+
+  @Override
+  public void close() {
+    buckets.values().forEach(ObjectStore::close);
+  }
+}

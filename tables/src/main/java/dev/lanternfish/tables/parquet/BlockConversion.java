@@ -1,0 +1,122 @@
+package dev.lanternfish.tables.parquet;
+
+import static io.trino.spi.type.VarbinaryType.VARBINARY;
+
+import dev.lanternfish.core.type.Numerics;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.spi.block.ArrayBlock;
+import io.trino.spi.block.Bitmap;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.ColumnarArray;
+import io.trino.spi.block.IntArrayBlock;
+import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.VariableWidthBlock;
+import io.trino.spi.type.Type;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Rewrites a block from one layout to another, keeping its NULLs. */
+interface BlockConversion {
+  BlockConversion NONE = block -> block;
+
+  Block apply(Block block);
+
+  interface ValueConversion {
+    void write(Block from, int position, BlockBuilder to);
+  }
+
+  static BlockConversion eachValue(Type to, ValueConversion conversion) {
+    return block -> {
+      BlockBuilder out = to.createBlockBuilder(null, block.getPositionCount());
+      for (int position = 0; position < block.getPositionCount(); position++) {
+        if (block.isNull(position)) {
+          out.appendNull();
+        } else {
+          conversion.write(block, position, out);
+        }
+      }
+      return out.build();
+    };
+  }
+
+  static BlockConversion eachLong(Type from, Type to, LongUnaryOperator change) {
+    return eachValue(
+        to,
+        (block, position, out) ->
+            to.writeLong(out, change.applyAsLong(from.getLong(block, position))));
+  }
+
+  static BlockConversion eachSlice(UnaryOperator<Slice> change) {
+    return eachValue(
+        VARBINARY,
+        (block, position, out) ->
+            VARBINARY.writeSlice(out, change.apply(VARBINARY.getSlice(block, position))));
+  }
+
+  static BlockConversion eachElement(BlockConversion conversion) {
+    if (conversion == NONE) {
+      return NONE;
+    }
+    return block -> {
+      ColumnarArray arrays = ColumnarArray.toColumnarArray(block);
+      int[] offsets = new int[block.getPositionCount() + 1];
+      for (int position = 0; position < block.getPositionCount(); position++) {
+        offsets[position + 1] = offsets[position] + arrays.getLength(position);
+      }
+      return ArrayBlock.fromElementBlock(
+          block.getPositionCount(),
+          validity(block),
+          offsets,
+          conversion.apply(arrays.getElementsBlock()));
+    };
+  }
+
+  /** Days as ints to longs. The ends of an int stand for the infinite dates. */
+  static Block widenDates(Block block) {
+    IntArrayBlock days = (IntArrayBlock) block.getUnderlyingValueBlock();
+    long[] values = new long[block.getPositionCount()];
+    for (int i = 0; i < values.length; i++) {
+      int day = days.getInt(block.getUnderlyingValuePosition(i));
+      values[i] =
+          day == Integer.MAX_VALUE
+              ? Long.MAX_VALUE
+              : day <= -Integer.MAX_VALUE ? Long.MIN_VALUE : day;
+    }
+    return new LongArrayBlock(values.length, validity(block), values);
+  }
+
+  /** Unscaled longs to numerics, without a BigDecimal for each. */
+  static Block toNumerics(Block block, int scale) {
+    LongArrayBlock unscaled = (LongArrayBlock) block.getUnderlyingValueBlock();
+    int count = block.getPositionCount();
+    Slice bytes = Slices.allocate(count * Numerics.COMPACT_BYTES);
+    int[] offsets = new int[count + 1];
+    boolean nullable = block.mayHaveNull();
+    int end = 0;
+    for (int i = 0; i < count; i++) {
+      if (!nullable || !block.isNull(i)) {
+        bytes.setShort(end, scale);
+        bytes.setLong(end + Short.BYTES, unscaled.getLong(block.getUnderlyingValuePosition(i)));
+        end += Numerics.COMPACT_BYTES;
+      }
+      offsets[i + 1] = end;
+    }
+    return new VariableWidthBlock(count, bytes, offsets, validity(block));
+  }
+
+  private static Optional<long[]> validity(Block block) {
+    if (!block.mayHaveNull()) {
+      return Optional.empty();
+    }
+    long[] valid = new long[Bitmap.wordsForBits(block.getPositionCount())];
+    for (int position = 0; position < block.getPositionCount(); position++) {
+      if (!block.isNull(position)) {
+        Bitmap.set(valid, 0, position);
+      }
+    }
+    return Optional.of(valid);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.lanternfish.tables.parquet;
+
+import dev.lanternfish.plan.Scan;
+import java.util.List;
+
+/** What one block of the pages read from a file holds. */
+public sealed interface Channel permits FileColumn, Channel.Hidden {
+  enum Hidden implements Channel {
+    FILE_PATH,
+    /** The row's position in its file, from 0. */
+    ROW_NUMBER
+  }
+
+  static List<Channel> of(Scan scan, List<FileColumn> columns) {
+    return scan.columns().stream()
+        .<Channel>map(
+            position -> position == Scan.FILE_PATH ? Hidden.FILE_PATH : columns.get(position))
+        .toList();
+  }
+}

@@ -1,0 +1,226 @@
+package dev.lanternfish.tables.parquet;
+
+import static io.trino.spi.type.BigintType.BIGINT;
+import static io.trino.spi.type.VarbinaryType.VARBINARY;
+
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.tables.schema.IcebergTypes;
+import io.airlift.slice.Slice;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.spi.block.Block;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.BooleanType;
+import io.trino.spi.type.DateType;
+import io.trino.spi.type.DecimalType;
+import io.trino.spi.type.Decimals;
+import io.trino.spi.type.DoubleType;
+import io.trino.spi.type.TimeType;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.Type;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.apache.iceberg.util.UUIDUtil;
+import org.apache.parquet.io.ColumnIO;
+import org.apache.parquet.io.GroupColumnIO;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type.Repetition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a Parquet column becomes a SQL one.
+ *
+ * @param read the type in which Trino's reader is asked for it
+ * @param comparableBounds whether its statistics are in the units and order of the SQL type
+ */
+record Decoding(SqlType type, Type read, BlockConversion conversion, boolean comparableBounds) {
+  private static final long THOUSAND = 1_000;
+
+  /** In the column's own type. Empty for a struct, a map, a nested list or a rare primitive. */
+  static Optional<Decoding> of(ColumnIO column) {
+    return column.getType().isPrimitive() && !column.getType().isRepetition(Repetition.REPEATED)
+        ? of(column.getType().asPrimitiveType())
+        : element(column).map(Decoding::array);
+  }
+
+  /** In the type that a table, or the other files of a scan, give the column. */
+  static Optional<Decoding> of(ColumnIO column, SqlType wanted) {
+    return wanted.kind() == Kind.ARRAY
+        ? element(column).flatMap(element -> element.as(wanted.elementType())).map(Decoding::array)
+        : of(column).flatMap(own -> own.as(wanted));
+  }
+
+  private static Optional<Decoding> element(ColumnIO column) {
+    ColumnIO element =
+        column.getType().getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation
+            ? ParquetTypeUtils.getArrayElementColumn(((GroupColumnIO) column).getChild(0))
+            : column;
+    return element.getType().isPrimitive() && element.getRepetitionLevel() == 1
+        ? of(element.getType().asPrimitiveType())
+        : Optional.empty();
+  }
+
+  private static Optional<Decoding> of(PrimitiveType stored) {
+    PrimitiveTypeName physical = stored.getPrimitiveTypeName();
+    return Optional.ofNullable(
+        switch (stored.getLogicalTypeAnnotation()) {
+          case null -> plain(physical);
+          case StringLogicalTypeAnnotation _, EnumLogicalTypeAnnotation _ ->
+              direct(SqlType.TEXT, VARBINARY);
+          case JsonLogicalTypeAnnotation _ -> direct(SqlType.JSON, VARBINARY);
+          case UUIDLogicalTypeAnnotation _ -> uuid();
+          case IntervalLogicalTypeAnnotation _ -> fromBytes(SqlType.INTERVAL, Decoding::interval);
+          case DateLogicalTypeAnnotation _ ->
+              new Decoding(SqlType.DATE, DateType.DATE, BlockConversion::widenDates, true);
+          case IntLogicalTypeAnnotation integer -> integer(integer);
+          case DecimalLogicalTypeAnnotation decimal ->
+              decimal(decimal.getPrecision(), decimal.getScale());
+          case TimeLogicalTypeAnnotation time ->
+              time.getUnit() == LogicalTypeAnnotation.TimeUnit.MILLIS
+                  ? scaled(SqlType.TIME, TimeType.TIME_MILLIS, picos -> picos / THOUSAND / THOUSAND)
+                  : micros(SqlType.TIME, time.getUnit());
+          case TimestampLogicalTypeAnnotation time ->
+              micros(IcebergTypes.timestamp(time.isAdjustedToUTC()), time.getUnit());
+          default -> null;
+        });
+  }
+
+  private static Decoding plain(PrimitiveTypeName physical) {
+    return switch (physical) {
+      case BOOLEAN -> direct(SqlType.BOOLEAN, BooleanType.BOOLEAN);
+      case INT32 -> direct(SqlType.INTEGER, BIGINT);
+      case INT64 -> direct(SqlType.BIGINT, BIGINT);
+      case FLOAT -> direct(SqlType.REAL, DoubleType.DOUBLE);
+      case DOUBLE -> direct(SqlType.DOUBLE, DoubleType.DOUBLE);
+      case INT96 ->
+          new Decoding(
+              SqlType.TIMESTAMP, TimestampType.TIMESTAMP_MICROS, BlockConversion.NONE, false);
+      case BINARY, FIXED_LEN_BYTE_ARRAY -> direct(SqlType.BYTEA, VARBINARY);
+    };
+  }
+
+  private static Decoding integer(IntLogicalTypeAnnotation integer) {
+    int width = integer.getBitWidth();
+    if (integer.isSigned() || width < Integer.SIZE) {
+      int bits = integer.isSigned() ? width : width + 1;
+      return direct(
+          bits <= Short.SIZE
+              ? SqlType.SMALLINT
+              : bits <= Integer.SIZE ? SqlType.INTEGER : SqlType.BIGINT,
+          BIGINT);
+    }
+    if (width == Integer.SIZE) {
+      return scaled(SqlType.BIGINT, BIGINT, bits -> Integer.toUnsignedLong((int) bits));
+    }
+    return new Decoding(
+        SqlType.numeric(20, 0),
+        BIGINT,
+        numerics(
+            (block, position) ->
+                new BigDecimal(Long.toUnsignedString(BIGINT.getLong(block, position)))),
+        false);
+  }
+
+  private static @Nullable Decoding decimal(int precision, int scale) {
+    if (precision > Decimals.MAX_PRECISION) {
+      return null;
+    }
+    DecimalType read = DecimalType.createDecimalType(precision, scale);
+    return new Decoding(
+        SqlType.numeric(precision, scale),
+        read,
+        read.isShort()
+            ? block -> BlockConversion.toNumerics(block, scale)
+            : numerics((block, position) -> Decimals.readBigDecimal(read, block, position)),
+        true);
+  }
+
+  private static Decoding micros(SqlType type, LogicalTypeAnnotation.TimeUnit unit) {
+    return switch (unit) {
+      case MILLIS -> scaled(type, BIGINT, millis -> LongMath.saturatedMultiply(millis, THOUSAND));
+      case MICROS -> direct(type, BIGINT);
+      case NANOS -> scaled(type, BIGINT, nanos -> Math.floorDiv(nanos, THOUSAND));
+    };
+  }
+
+  private Optional<Decoding> as(SqlType wanted) {
+    Kind from = type.kind();
+    boolean bytes = from == Kind.TEXT || from == Kind.BYTEA || from == Kind.JSON;
+    if (bytes && wanted.kind() == Kind.NUMERIC) {
+      return Optional.of(fromBytes(wanted, digits -> new BigDecimal(digits.toStringAscii())));
+    }
+    if (from == Kind.BYTEA && wanted.kind() == Kind.UUID) {
+      return Optional.of(uuid());
+    }
+    boolean sameValues =
+        switch (wanted.kind()) {
+          case SMALLINT, INTEGER, BIGINT, OID ->
+              from == Kind.SMALLINT || from == Kind.INTEGER || from == Kind.BIGINT;
+          case DOUBLE -> from == Kind.REAL || from == Kind.DOUBLE;
+          case NUMERIC -> from == Kind.NUMERIC && type.scale() == wanted.scale();
+          case TIMESTAMP, TIMESTAMPTZ -> from == Kind.TIMESTAMP || from == Kind.TIMESTAMPTZ;
+          case TEXT, VARCHAR, CHAR, NAME, JSON, JSONB, BYTEA, UNKNOWN -> bytes;
+          case INTERVAL -> from == Kind.INTERVAL || from == Kind.BYTEA;
+          default -> from == wanted.kind();
+        };
+    return sameValues
+        ? Optional.of(new Decoding(wanted, read, conversion, comparableBounds))
+        : Optional.empty();
+  }
+
+  private Decoding array() {
+    return new Decoding(
+        SqlType.arrayOf(type), new ArrayType(read), BlockConversion.eachElement(conversion), false);
+  }
+
+  private static Decoding direct(SqlType type, Type read) {
+    return new Decoding(type, read, BlockConversion.NONE, true);
+  }
+
+  private static Decoding scaled(SqlType type, Type read, LongUnaryOperator change) {
+    return new Decoding(type, read, BlockConversion.eachLong(read, BIGINT, change), false);
+  }
+
+  private static Decoding fromBytes(SqlType type, Function<Slice, Object> parse) {
+    return new Decoding(
+        type,
+        VARBINARY,
+        BlockConversion.eachSlice(bytes -> Values.encode(parse.apply(bytes))),
+        false);
+  }
+
+  private static Decoding uuid() {
+    return fromBytes(SqlType.UUID, bytes -> UUIDUtil.convert(bytes.getBytes()).toString());
+  }
+
+  private static Interval interval(Slice bytes) {
+    return new Interval(bytes.getInt(0), bytes.getInt(4), bytes.getUnsignedInt(8) * THOUSAND);
+  }
+
+  private static BlockConversion numerics(BiFunction<Block, Integer, BigDecimal> read) {
+    return BlockConversion.eachValue(
+        VARBINARY,
+        (block, position, out) ->
+            VARBINARY.writeSlice(out, Numerics.encode(read.apply(block, position))));
+  }
+}

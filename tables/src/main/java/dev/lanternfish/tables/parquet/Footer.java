@@ -1,0 +1,59 @@
+package dev.lanternfish.tables.parquet;
+
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.metadata.ParquetMetadata;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.parquet.io.ColumnIO;
+import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/** What a Parquet file says about itself. Column names are in lower case. */
+public record Footer(
+    MessageType schema,
+    MessageColumnIO columns,
+    List<BlockMetadata> rowGroups,
+    Optional<String> createdBy) {
+  static Footer of(ParquetMetadata metadata) throws IOException {
+    MessageType schema = metadata.getFileMetaData().getSchema();
+    return new Footer(
+        schema,
+        ParquetTypeUtils.getColumnIO(schema, schema),
+        metadata.getBlocks().stream().filter(group -> group.rowCount() > 0).toList(),
+        Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()));
+  }
+
+  /** The columns in their own types. One that has no SQL type is jsonb, and fails when read. */
+  public List<Column> sqlColumns() {
+    return IntStream.range(0, columns.getChildrenCount())
+        .mapToObj(columns::getChild)
+        .map(
+            column ->
+                new Column(
+                    column.getName(),
+                    Decoding.of(column).map(Decoding::type).orElse(SqlType.JSONB)))
+        .toList();
+  }
+
+  public boolean hasFieldIds() {
+    return schema.getFields().stream().anyMatch(field -> field.getId() != null);
+  }
+
+  public @Nullable ColumnIO byId(int id) {
+    return ParquetTypeUtils.lookupColumnById(columns, id);
+  }
+
+  public @Nullable ColumnIO byName(String name) {
+    return ParquetTypeUtils.lookupColumnByName(columns, name);
+  }
+
+  public static long start(BlockMetadata rowGroup) {
+    return rowGroup.columns().getFirst().getStartingPos();
+  }
+}

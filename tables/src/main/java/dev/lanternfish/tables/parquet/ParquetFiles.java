@@ -1,0 +1,72 @@
+package dev.lanternfish.tables.parquet;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Throwables;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.io.Locations;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.reader.MetadataReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Opens Parquet files, and remembers their footers, since a file is read a row group at a time. */
+public final class ParquetFiles {
+  /** A chunk's metadata takes about a kilobyte of heap. */
+  private static final int CACHED_COLUMN_CHUNKS = 24_000;
+
+  private final Locations locations;
+  private final Cache<ScanSource.File, Footer> footers =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_COLUMN_CHUNKS)
+          .<ScanSource.File, Footer>weigher(
+              (_, footer) -> (footer.rowGroups().size() + 1) * footer.schema().getFieldCount())
+          .build();
+
+  public ParquetFiles(Locations locations) {
+    this.locations = locations;
+  }
+
+  public Footer footer(ScanSource.File file) {
+    Footer footer = footers.getIfPresent(file);
+    if (footer == null) {
+      try (StoreDataSource source =
+          new StoreDataSource(locations, file, StoreDataSource.options().build())) {
+        footer = Footer.of(MetadataReader.readFooter(source, Optional.empty()));
+      } catch (IOException | RuntimeException e) {
+        throw failure(file, e);
+      }
+      footers.put(file, footer);
+    }
+    return footer;
+  }
+
+  /** The file's row groups that start in the split's range. */
+  public List<BlockMetadata> rowGroups(Split split) {
+    return footer(split.file()).rowGroups().stream()
+        .filter(
+            group ->
+                Footer.start(group) >= split.start()
+                    && Footer.start(group) < split.start() + split.length())
+        .toList();
+  }
+
+  public PageSource read(
+      ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels) {
+    return new ParquetPageSource(locations, file, footer(file), rowGroups, channels);
+  }
+
+  static SqlException failure(ScanSource.File file, Exception failure) {
+    return Throwables.getCausalChain(failure).stream().anyMatch(SqlException.class::isInstance)
+        ? SqlException.from(failure)
+        : new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "\"" + file.uri() + "\" is not a readable Parquet file: " + failure.getMessage(),
+            failure);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.lanternfish.tables.parquet;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.io.Locations;
+import io.airlift.units.DataSize;
+import io.trino.memory.context.AggregatedMemoryContext;
+import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import io.trino.parquet.metadata.PrunedBlockMetadata;
+import io.trino.parquet.reader.ParquetReader;
+import io.trino.parquet.reader.RowGroupInfo;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.connector.SourcePage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.io.ColumnIO;
+import org.joda.time.DateTimeZone;
+import org.jspecify.annotations.Nullable;
+
+/** Reads row groups of one file. */
+final class ParquetPageSource implements PageSource {
+  private static final long PAGE_BYTES = 1 << 20;
+  private static final int PAGE_ROWS = 8192;
+
+  private final ScanSource.File file;
+  private final List<ColumnIO> read = new ArrayList<>();
+  private final List<io.trino.parquet.Column> fields = new ArrayList<>();
+  private final List<Function<SourcePage, Block>> loaders = new ArrayList<>();
+  private final StoreDataSource source;
+  private final ParquetReader reader;
+
+  ParquetPageSource(
+      Locations locations,
+      ScanSource.File file,
+      Footer footer,
+      List<BlockMetadata> rowGroups,
+      List<Channel> channels) {
+    this.file = file;
+    channels.forEach(channel -> loaders.add(loader(channel)));
+    ParquetReaderOptions options =
+        StoreDataSource.options()
+            .withMaxReadBlockSize(DataSize.ofBytes(PAGE_BYTES))
+            .withMaxReadBlockRowCount(rowsInPage(rowGroups))
+            .build();
+    source = new StoreDataSource(locations, file, options);
+    try {
+      Map<List<String>, ColumnDescriptor> descriptors =
+          ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());
+      List<RowGroupInfo> infos = new ArrayList<>();
+      for (BlockMetadata group : rowGroups) {
+        infos.add(
+            new RowGroupInfo(
+                PrunedBlockMetadata.createPrunedColumnsMetadata(group, source.getId(), descriptors),
+                group.fileRowCountOffset(),
+                Optional.empty()));
+      }
+      reader =
+          new ParquetReader(
+              footer.createdBy(),
+              fields,
+              true,
+              infos,
+              source,
+              DateTimeZone.UTC,
+              AggregatedMemoryContext.newSimpleAggregatedMemoryContext(),
+              options,
+              failure -> ParquetFiles.failure(file, failure),
+              Optional.empty(),
+              Optional.empty(),
+              Optional.empty());
+    } catch (IOException | RuntimeException e) {
+      source.close();
+      throw ParquetFiles.failure(file, e);
+    }
+  }
+
+  private Function<SourcePage, Block> loader(Channel channel) {
+    if (!(channel instanceof FileColumn column)) {
+      return channel == Channel.Hidden.FILE_PATH
+          ? constant(SqlType.TEXT, file.uri())
+          : page -> page.getBlock(fields.size());
+    }
+    ColumnIO stored = column.stored();
+    if (stored == null) {
+      return constant(column.type(), null);
+    }
+    Decoding decoding =
+        Decoding.of(stored, column.type()).orElseThrow(() -> unreadable(column, stored));
+    // A column that is asked for twice is read once.
+    if (!read.contains(stored)) {
+      read.add(stored);
+      fields.add(
+          new io.trino.parquet.Column(
+              stored.getName(),
+              ParquetTypeUtils.constructField(decoding.read(), stored).orElseThrow()));
+    }
+    int index = read.indexOf(stored);
+    return page -> decoding.conversion().apply(page.getBlock(index));
+  }
+
+  private static Function<SourcePage, Block> constant(SqlType type, @Nullable Object value) {
+    Block one = Values.block(type, Collections.singletonList(value));
+    return page -> RunLengthEncodedBlock.create(one, page.getPositionCount());
+  }
+
+  private SqlException unreadable(FileColumn column, ColumnIO stored) {
+    String name = "column \"" + column.field().name() + "\" of \"" + file.uri() + "\"";
+    return Decoding.of(stored)
+        .map(
+            own ->
+                new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    name + " is " + own.type() + ", not " + column.type()))
+        .orElseGet(
+            () ->
+                SqlException.unsupported(
+                    "reading "
+                        + name
+                        + ", whose Parquet type is nested or has no SQL counterpart,"));
+  }
+
+  /** The reader adapts only to columns that it has loaded, and a filter can put that off. */
+  private int rowsInPage(List<BlockMetadata> rowGroups) {
+    long widestRow = 1;
+    for (BlockMetadata group : rowGroups) {
+      long bytes =
+          read.stream()
+              .flatMap(column -> RowGroupMetrics.chunks(group, column))
+              .mapToLong(ColumnChunkMetadata::getTotalUncompressedSize)
+              .sum();
+      widestRow = Math.max(widestRow, bytes / group.rowCount());
+    }
+    return Math.clamp(PAGE_BYTES / widestRow, 1, PAGE_ROWS);
+  }
+
+  @Override
+  public @Nullable SourcePage next() {
+    try {
+      SourcePage page = reader.nextPage();
+      return page == null
+          ? null
+          : new LazyPage(page, loaders.size(), channel -> load(page, channel));
+    } catch (IOException | RuntimeException e) {
+      throw ParquetFiles.failure(file, e);
+    }
+  }
+
+  private Block load(SourcePage page, int channel) {
+    try {
+      return loaders.get(channel).apply(page);
+    } catch (RuntimeException e) {
+      throw ParquetFiles.failure(file, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}

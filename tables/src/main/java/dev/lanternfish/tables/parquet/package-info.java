@@ -1,0 +1,2 @@
+/** Reading and writing Parquet files as pages. */
+package dev.lanternfish.tables.parquet;

@@ -1,0 +1,110 @@
+package dev.lanternfish.tables.schema;
+
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.function.IntSupplier;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** Which Iceberg type stores each SQL type, and how Iceberg holds a value of it. */
+public final class IcebergTypes {
+  private static final int MAX_DECIMAL_DIGITS = 38;
+
+  private IcebergTypes() {}
+
+  static Type of(SqlType type, IntSupplier nextFieldId) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case SMALLINT, INTEGER -> Types.IntegerType.get();
+      case BIGINT, OID -> Types.LongType.get();
+      case REAL -> Types.FloatType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      // A decimal has one scale for all its values, and an unbounded numeric has not.
+      case NUMERIC ->
+          isDecimal(type)
+              ? Types.DecimalType.of(type.precision(), type.scale())
+              : Types.StringType.get();
+      case TEXT, VARCHAR, CHAR, NAME, JSON, JSONB, UNKNOWN -> Types.StringType.get();
+      case BYTEA, INTERVAL -> Types.BinaryType.get();
+      case UUID -> Types.UUIDType.get();
+      case DATE -> Types.DateType.get();
+      case TIME -> Types.TimeType.get();
+      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case TIMESTAMPTZ -> Types.TimestampType.withZone();
+      case ARRAY ->
+          Types.ListType.ofOptional(nextFieldId.getAsInt(), of(type.elementType(), nextFieldId));
+    };
+  }
+
+  /** The SQL type of another engine's column. One that has none is jsonb, and fails when read. */
+  static SqlType toSql(Type type) {
+    return switch (type) {
+      case Types.BooleanType _ -> SqlType.BOOLEAN;
+      case Types.IntegerType _ -> SqlType.INTEGER;
+      case Types.LongType _ -> SqlType.BIGINT;
+      case Types.FloatType _ -> SqlType.REAL;
+      case Types.DoubleType _ -> SqlType.DOUBLE;
+      case Types.DecimalType decimal -> SqlType.numeric(decimal.precision(), decimal.scale());
+      case Types.StringType _ -> SqlType.TEXT;
+      case Types.BinaryType _, Types.FixedType _ -> SqlType.BYTEA;
+      case Types.UUIDType _ -> SqlType.UUID;
+      case Types.DateType _ -> SqlType.DATE;
+      case Types.TimeType _ -> SqlType.TIME;
+      case Types.TimestampType time -> timestamp(time.shouldAdjustToUTC());
+      case Types.TimestampNanoType time -> timestamp(time.shouldAdjustToUTC());
+      case Types.ListType list when list.elementType().isPrimitiveType() ->
+          SqlType.arrayOf(toSql(list.elementType()));
+      default -> SqlType.JSONB;
+    };
+  }
+
+  public static SqlType timestamp(boolean withZone) {
+    return withZone ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP;
+  }
+
+  public static boolean isDecimal(SqlType type) {
+    return type.kind() == Kind.NUMERIC
+        && type.precision() <= MAX_DECIMAL_DIGITS
+        && type.scale() >= 0
+        && type.scale() <= type.precision();
+  }
+
+  /**
+   * Whether Iceberg compares the stored values as SQL does, so that bounds and partitions can rule
+   * rows out. Floats are left out for their NaN and negative zero.
+   */
+  public static boolean isOrdered(SqlType type) {
+    return switch (type.kind()) {
+      case BOOLEAN,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          TEXT,
+          VARCHAR,
+          CHAR,
+          NAME,
+          DATE,
+          TIME,
+          TIMESTAMP,
+          TIMESTAMPTZ ->
+          true;
+      default -> isDecimal(type);
+    };
+  }
+
+  /** A value of an ordered type, from the form of {@link Values} to Iceberg's. */
+  public static Object value(SqlType type, Object value) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER, DATE -> Integer.valueOf(saturate((Long) value));
+      case NUMERIC -> ((BigDecimal) value).setScale(type.scale(), RoundingMode.HALF_UP);
+      default -> value;
+    };
+  }
+
+  /** Only the infinite dates lie outside an int, and they are stored as its ends. */
+  public static int saturate(long value) {
+    return Math.clamp(value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.lanternfish.tables.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.expr.Expr.Form;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expression.Operation;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+
+/**
+ * A scan's filter as an Iceberg expression that is true of every row the filter keeps, and maybe of
+ * more. Whatever is not understood counts as true.
+ */
+public final class Pruning {
+  private static final Expression ANY = Expressions.alwaysTrue();
+  private static final long DAY = TimeUnit.DAYS.toMicros(1);
+  private static final long WIDEST_ZONE_OFFSET = TimeUnit.HOURS.toMicros(18);
+  private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
+  private static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME);
+  private static final Set<Kind> MOMENTS = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
+  private static final Map<String, Operation> COMPARISONS =
+      Map.of(
+          "=", Operation.EQ,
+          "<", Operation.LT,
+          "<=", Operation.LT_EQ,
+          ">", Operation.GT,
+          ">=", Operation.GT_EQ);
+
+  private final Scan scan;
+  private final TableSchema schema;
+
+  private Pruning(Scan scan, TableSchema schema) {
+    this.scan = scan;
+    this.schema = schema;
+  }
+
+  public static Expression of(Scan scan, TableSchema schema) {
+    Expr filter = scan.filter();
+    return filter == null ? ANY : new Pruning(scan, schema).convert(filter);
+  }
+
+  /** Which data files the filter admits by its conditions on the hidden file column. */
+  public static Predicate<String> files(Scan scan) {
+    Expr filter = scan.filter();
+    return filter == null ? _ -> true : files(filter, scan.columns().indexOf(Scan.FILE_PATH));
+  }
+
+  private static Predicate<String> files(Expr filter, int channel) {
+    List<Expr> arguments = filter.arguments();
+    if (is(filter, Form.AND)) {
+      return arguments.stream().map(each -> files(each, channel)).reduce(_ -> true, Predicate::and);
+    }
+    if ((is(filter, Form.IN) || (filter instanceof Expr.Call call && call.function().equals("=")))
+        && arguments.getFirst() instanceof Expr.ColumnRef column
+        && column.index() == channel
+        && arguments.stream().skip(1).allMatch(Expr.Constant.class::isInstance)) {
+      Set<Object> named = new HashSet<>();
+      arguments.stream().skip(1).forEach(file -> named.add(((Expr.Constant) file).value()));
+      return named::contains;
+    }
+    return _ -> true;
+  }
+
+  private Expression convert(Expr filter) {
+    List<Expr> arguments = filter.arguments();
+    if (filter instanceof Expr.Call call
+        && COMPARISONS.containsKey(call.function())
+        && arguments.size() == 2) {
+      Operation operation = requireNonNull(COMPARISONS.get(call.function()));
+      return arguments.getFirst() instanceof Expr.Constant
+          ? compare(arguments.getLast(), operation.flipLR(), arguments.getFirst())
+          : compare(arguments.getFirst(), operation, arguments.getLast());
+    }
+    if (!(filter instanceof Expr.Special special)) {
+      return ANY;
+    }
+    return switch (special.form()) {
+      case AND -> combine(Lists.transform(arguments, this::convert), Expressions::and);
+      case OR -> combine(Lists.transform(arguments, this::convert), Expressions::or);
+      case IN ->
+          combine(
+              Lists.transform(
+                  arguments.subList(1, arguments.size()),
+                  candidate -> compare(arguments.getFirst(), Operation.EQ, candidate)),
+              Expressions::or);
+      case IS_NULL -> name(arguments.getFirst()).<Expression>map(Expressions::isNull).orElse(ANY);
+      case NOT ->
+          is(arguments.getFirst(), Form.IS_NULL)
+              ? name(arguments.getFirst().arguments().getFirst())
+                  .<Expression>map(Expressions::notNull)
+                  .orElse(ANY)
+              : ANY;
+      default -> ANY;
+    };
+  }
+
+  /** Makes a balanced tree, as Iceberg walks it recursively. */
+  private static Expression combine(List<Expression> parts, BinaryOperator<Expression> join) {
+    int half = parts.size() / 2;
+    return half == 0
+        ? parts.stream().findFirst().orElse(ANY)
+        : join.apply(
+            combine(parts.subList(0, half), join),
+            combine(parts.subList(half, parts.size()), join));
+  }
+
+  private Expression compare(Expr left, Operation operation, Expr right) {
+    boolean cast = is(left, Form.CAST) && left.type().precision() == SqlType.UNBOUNDED;
+    Expr column = cast ? left.arguments().getFirst() : left;
+    Optional<String> name = name(column);
+    if (name.isEmpty() || !(right instanceof Expr.Constant constant)) {
+      return ANY;
+    }
+    Object value = constant.value();
+    if (value == null) {
+      return Expressions.alwaysFalse();
+    }
+    SqlType stored = schema.type(schema.indexOf(name.get()));
+    Set<Kind> kinds = EnumSet.of(stored.kind(), left.type().kind(), right.type().kind());
+    if (MOMENTS.containsAll(kinds) && kinds.size() > 1) {
+      return compareMoments(name.get(), stored, operation, constant, kinds);
+    }
+    boolean exact =
+        value instanceof BigDecimal number
+            ? kinds.size() == 1 && number.stripTrailingZeros().scale() <= stored.scale()
+            // A cast to char or name can cut a string.
+            : kinds.size() == 1
+                || INTEGERS.containsAll(kinds)
+                || (TEXTS.containsAll(kinds) && left.type().kind() == Kind.TEXT);
+    if (!exact) {
+      return ANY;
+    }
+    // Iceberg itself turns a long outside an int column's range into true or false.
+    return Expressions.predicate(
+        operation,
+        name.get(),
+        INTEGERS.contains(stored.kind()) ? value : IcebergTypes.value(stored, value));
+  }
+
+  /** Compares across date, timestamp and timestamptz, with room for any time zone and any hour. */
+  private static Expression compareMoments(
+      String name, SqlType stored, Operation operation, Expr.Constant constant, Set<Kind> kinds) {
+    long unit = constant.type().kind() == Kind.DATE ? DAY : 1;
+    long value = (Long) requireNonNull(constant.value());
+    if (Math.abs((double) value * unit) > Long.MAX_VALUE / 2.0) {
+      return ANY;
+    }
+    long slack =
+        (kinds.contains(Kind.TIMESTAMPTZ) ? WIDEST_ZONE_OFFSET : 0)
+            + (kinds.contains(Kind.DATE) ? DAY : 0);
+    long storedUnit = stored.kind() == Kind.DATE ? DAY : 1;
+    Expression from =
+        Expressions.greaterThanOrEqual(
+            name, IcebergTypes.value(stored, Math.floorDiv(value * unit - slack, storedUnit)));
+    Expression to =
+        Expressions.lessThanOrEqual(
+            name, IcebergTypes.value(stored, Math.floorDiv(value * unit + slack, storedUnit)));
+    return switch (operation) {
+      case GT, GT_EQ -> from;
+      case LT, LT_EQ -> to;
+      default -> Expressions.and(from, to);
+    };
+  }
+
+  /** The name of the column that this is, if its bounds can be trusted. */
+  private Optional<String> name(Expr expression) {
+    if (!(expression instanceof Expr.ColumnRef column)) {
+      return Optional.empty();
+    }
+    int position = scan.columns().get(column.index());
+    return position != Scan.FILE_PATH
+            && IcebergTypes.isOrdered(schema.type(position))
+            && !(schema.field(position).type() instanceof Types.TimestampNanoType)
+        ? Optional.of(schema.field(position).name())
+        : Optional.empty();
+  }
+
+  private static boolean is(Expr expression, Form form) {
+    return expression instanceof Expr.Special special && special.form() == form;
+  }
+}

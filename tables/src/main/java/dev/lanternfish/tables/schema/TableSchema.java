@@ -1,0 +1,128 @@
+package dev.lanternfish.tables.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.tables.TableColumn;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** Columns as both Iceberg and SQL see them, in the same order. */
+public record TableSchema(Schema iceberg, List<TableColumn> columns) {
+  /** A table property for each field id holds what Iceberg's schema cannot: the exact SQL type. */
+  private static final String PROPERTY = "lanternfish.column.";
+
+  private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql) {}
+
+  /** Numbers the fields as Iceberg does for a new table: columns first, then array elements. */
+  public static TableSchema create(List<TableColumn> columns) {
+    AtomicInteger lastId = new AtomicInteger(columns.size());
+    List<NestedField> fields = new ArrayList<>();
+    columns.forEach(column -> fields.add(field(fields.size() + 1, column, lastId)));
+    return of(fields, columns);
+  }
+
+  public static TableSchema ofColumns(List<Column> columns) {
+    return create(columns.stream().map(TableColumn::of).toList());
+  }
+
+  public static TableSchema of(TableMetadata metadata) {
+    return new TableSchema(
+        metadata.schema(),
+        metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());
+  }
+
+  public static TableColumn column(TableMetadata metadata, NestedField field) {
+    String json = metadata.properties().get(PROPERTY + field.fieldId());
+    Stored stored =
+        json == null
+            ? new Stored(IcebergTypes.toSql(field.type()), false, null)
+            : Json.read(json.getBytes(UTF_8), Stored.class);
+    return new TableColumn(field.name(), stored.type(), stored.notNull(), stored.defaultSql());
+  }
+
+  private static TableSchema of(List<NestedField> fields, List<TableColumn> columns) {
+    if (columns.isEmpty()) {
+      throw SqlException.unsupported("a table without columns");
+    }
+    Set<String> names = new HashSet<>();
+    for (TableColumn column : columns) {
+      if (!names.add(column.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
+      }
+    }
+    return new TableSchema(new Schema(fields), List.copyOf(columns));
+  }
+
+  private static NestedField field(int id, TableColumn column, AtomicInteger lastId) {
+    return NestedField.optional(
+        id, column.name(), IcebergTypes.of(column.type(), lastId::incrementAndGet));
+  }
+
+  public NestedField field(int position) {
+    return iceberg.columns().get(position);
+  }
+
+  public SqlType type(int position) {
+    return columns.get(position).type();
+  }
+
+  public List<Column> plainColumns() {
+    return columns.stream().map(TableColumn::column).toList();
+  }
+
+  /** The column's position, or -1. */
+  public int indexOf(String name) {
+    return Lists.transform(columns, TableColumn::name).indexOf(name);
+  }
+
+  /**
+   * With the column at a position replaced, removed (null), or added at the end. A new type makes a
+   * new field, of which older files know nothing.
+   */
+  public TableSchema with(int position, @Nullable TableColumn column, int lastFieldId) {
+    List<NestedField> newFields = new ArrayList<>(iceberg.columns());
+    List<TableColumn> newColumns = new ArrayList<>(columns);
+    boolean exists = position < columns.size();
+    if (exists) {
+      newFields.remove(position);
+      newColumns.remove(position);
+    }
+    if (column != null) {
+      newColumns.add(position, column);
+      newFields.add(
+          position,
+          exists && type(position).equals(column.type())
+              ? NestedField.from(field(position)).withName(column.name()).build()
+              : field(lastFieldId + 1, column, new AtomicInteger(lastFieldId + 1)));
+    }
+    return of(newFields, newColumns);
+  }
+
+  /** The given table properties, with those about columns made to describe these. */
+  public Map<String, String> properties(Map<String, String> others) {
+    Map<String, String> properties = new HashMap<>(others);
+    properties.keySet().removeIf(key -> key.startsWith(PROPERTY));
+    for (int i = 0; i < columns.size(); i++) {
+      TableColumn column = columns.get(i);
+      Stored stored = new Stored(column.type(), column.notNull(), column.defaultSql());
+      properties.put(PROPERTY + field(i).fieldId(), new String(Json.write(stored), UTF_8));
+    }
+    return properties;
+  }
+}

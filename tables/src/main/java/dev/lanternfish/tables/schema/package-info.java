@@ -1,0 +1,2 @@
+/** SQL types, values and filters in the terms of Iceberg. */
+package dev.lanternfish.tables.schema;
