@@ -69,6 +69,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   private final ObjectStore store;
   private final Transport transport = new Transport("calls", 1);
   private final EventLoop loop = transport.group().next();
+  private final Accounts accounts;
   private final Ledgers ledgers;
   private final Asker asker;
 
@@ -83,7 +84,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
     this.cluster = cluster;
     this.store = store;
     Flusher flusher = new Flusher(loop);
-    Accounts accounts = new Accounts(rpc, cluster, loop);
+    accounts = new Accounts(rpc, cluster, loop);
     ledgers = new Ledgers(rpc, cluster.membership());
     asker = new Asker(rpc, cluster.membership(), accounts, loop, flusher);
     if (cluster.membership().self().role() == Member.Role.WORKER) {
@@ -185,6 +186,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
 
   @Override
   public void close() {
+    onLoop(accounts::close);
     transport.close();
     if (answers != null) {
       answers.close();

@@ -50,6 +50,11 @@ public final class Accounts {
     return account;
   }
 
+  /** Gives up every lease, as the node stops. */
+  public void close() {
+    List.copyOf(live.values()).forEach(this::retire);
+  }
+
   void retire(Account account) {
     if (live.remove(account.statement(), account)) {
       account.end();

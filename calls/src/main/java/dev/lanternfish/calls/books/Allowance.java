@@ -48,9 +48,13 @@ public final class Allowance {
         --open == 0 ? Amount.ZERO : reserved.minus(new Amount(0, request.tokens(), request.cost()));
   }
 
+  public boolean isStuck() {
+    return stuckOn != null;
+  }
+
   /** Whether it waits on the gateway or the coordinator, and so must keep reporting. */
   boolean isWaiting() {
-    return open > 0 || stuckOn != null;
+    return open > 0 || isStuck();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.owner;
 
+import dev.lanternfish.calls.books.Account;
 import dev.lanternfish.calls.books.Amount;
 import dev.lanternfish.calls.books.Tally;
 import dev.lanternfish.cluster.Permits;
@@ -122,10 +123,11 @@ final class Attempt implements Exchange.Listener {
       permit.finished();
     }
     meters.ended();
-    payer
-        .tenant
-        .account
-        .allowance()
-        .settle(reserved, inputTokens + outputTokens, payer.model.cost(inputTokens, outputTokens));
+    Account account = payer.tenant.account;
+    double cost = payer.model.cost(inputTokens, outputTokens);
+    account.allowance().settle(reserved, inputTokens + outputTokens, cost);
+    if (account.allowance().isStuck()) {
+      account.reportSoon();
+    }
   }
 }

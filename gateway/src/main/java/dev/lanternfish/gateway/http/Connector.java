@@ -47,7 +47,11 @@ final class Connector {
   private int failures;
 
   Connector(
-      Transport transport, URI url, Gateway.Http http, Duration deliveryTimeout, Connection.Pool pool) {
+      Transport transport,
+      URI url,
+      Gateway.Http http,
+      Duration deliveryTimeout,
+      Connection.Pool pool) {
     this.loop = transport.group().next();
     this.http = http;
     this.deliveryTimeout = deliveryTimeout;
@@ -60,7 +64,8 @@ final class Connector {
         transport
             .client()
             .option(ChannelOption.SO_LINGER, 0)
-            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 16, 1 << 18))
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 16, 1 << 18))
             .handler(new Quiet());
   }
 

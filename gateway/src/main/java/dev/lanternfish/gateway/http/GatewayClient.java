@@ -78,7 +78,8 @@ public final class GatewayClient implements AutoCloseable {
     this.loop = transport.group().next();
     this.timeout = gateway.timeout();
     this.onReady = onReady;
-    connector = new Connector(transport, gateway.url(), gateway.http(), deliveryTimeout, new Pool());
+    connector =
+        new Connector(transport, gateway.url(), gateway.http(), deliveryTimeout, new Pool());
     sweeps = loop.scheduleWithFixedDelay(this::sweep, 0, SWEEP_INTERVAL, TimeUnit.NANOSECONDS);
   }
 

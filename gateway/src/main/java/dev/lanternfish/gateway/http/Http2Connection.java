@@ -76,7 +76,9 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             .connection(state)
             .frameListener(this)
             .initialSettings(
-                Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(RECEIVE_WINDOW))
+                Http2Settings.defaultSettings()
+                    .pushEnabled(false)
+                    .initialWindowSize(RECEIVE_WINDOW))
             .gracefulShutdownTimeoutMillis(0)
             .build();
     channel.pipeline().addLast(codec, new Lifecycle());

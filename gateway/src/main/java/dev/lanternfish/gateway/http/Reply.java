@@ -1,12 +1,12 @@
 package dev.lanternfish.gateway.http;
 
+import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.function.Function;
-import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 
 /**

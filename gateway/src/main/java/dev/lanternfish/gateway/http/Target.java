@@ -4,7 +4,9 @@ import io.netty.util.AsciiString;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
-/** Where a POST goes and the key that it carries. Not a record, so that no toString shows the key. */
+/**
+ * Where a POST goes and the key that it carries. Not a record, so that no toString shows the key.
+ */
 public final class Target {
   final AsciiString scheme;
   final AsciiString authority;
@@ -16,7 +18,8 @@ public final class Target {
     URI ascii = URI.create(base.toASCIIString());
     String query = ascii.getRawQuery() == null ? "" : "?" + ascii.getRawQuery();
     scheme = AsciiString.of(ascii.getScheme()).toLowerCase();
-    authority = AsciiString.of(ascii.getHost() + (ascii.getPort() < 0 ? "" : ":" + ascii.getPort()));
+    authority =
+        AsciiString.of(ascii.getHost() + (ascii.getPort() < 0 ? "" : ":" + ascii.getPort()));
     path = AsciiString.of(ascii.getRawPath().replaceFirst("/+$", "") + "/" + operation + query);
     authorization = apiKey == null ? null : AsciiString.of("Bearer " + apiKey);
   }

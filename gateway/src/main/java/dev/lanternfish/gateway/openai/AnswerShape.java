@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** A kind of answer: its JSON schema, and our own check of it, since gateways may ignore schemas. */
+/**
+ * A kind of answer: its JSON schema, and our own check of it, since gateways may ignore schemas.
+ */
 sealed interface AnswerShape {
   ObjectNode schema();
 

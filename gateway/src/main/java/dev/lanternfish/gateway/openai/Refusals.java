@@ -25,12 +25,13 @@ final class Refusals {
           "context[_ ](length|size|window|limit)|max_tokens_per_request|string_above_max_length"
               + "|(input|prompt) is too (long|large)|longer than the m|too many tokens");
   private static final Pattern FILTERED =
-      Pattern.compile("content[_ ](filter|policy|management)|invalid_prompt");
+      Pattern.compile("content[_ ](filter|policy|management)|invalid_prompt|was filtered");
   private static final Pattern TOO_MANY_INPUTS =
       Pattern.compile("too many inputs|maximum allowed batch size");
+  private static final Pattern UNSUPPORTED = Pattern.compile("unsupported[_ ]parameter");
   private static final Pattern WRONG_FOR_ALL =
       Pattern.compile(
-          "unsupported_(parameter|value)|unknown_parameter|model_not_found|response_format"
+          "unsupported[_ ](parameter|value)|unknown_parameter|model_not_found|response_format"
               + "|invalid schema|invalid model");
 
   private final Model model;
@@ -78,7 +79,7 @@ final class Refusals {
   }
 
   private Outcome sortBadRequest() {
-    if (kind.contains("unsupported_parameter") && words.contains("max_tokens")) {
+    if (UNSUPPORTED.matcher(words).find() && words.contains("max_tokens")) {
       return new Outcome.WrongCapField();
     }
     if (TOO_MANY_INPUTS.matcher(words).find()) {

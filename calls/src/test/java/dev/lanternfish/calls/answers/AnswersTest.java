@@ -1,0 +1,169 @@
+package dev.lanternfish.calls.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AnswersTest {
+  private static final Shelf SHELF = new Shelf(7, "main");
+  private static final long NOW = System.currentTimeMillis();
+  private static final long DAY = 86_400_000;
+
+  private final Random random = new Random(1);
+  private final WatchedStore store = new WatchedStore();
+  private final SegmentLoader loader = new SegmentLoader(store, SHELF);
+  private LocalAnswers first;
+  private LocalAnswers second;
+  private SegmentWriter writer;
+
+  @BeforeEach
+  void open(@TempDir Path directory) throws Exception {
+    first = LocalAnswers.open(directory.resolve("first"), 4 << 20, 1 << 20);
+    second = LocalAnswers.open(directory.resolve("second"), 4 << 20, 1 << 30);
+    writer = new SegmentWriter(store, first, 64 << 20);
+  }
+
+  @AfterEach
+  void close() {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aNewOwnerLoadsItsShardsAndReadsNothingTwice() {
+    List<Entry> entries = upload(entries(5000, NOW, NOW + DAY));
+    BitSet shards = new BitSet();
+    IntStream.of(0, 3, 700, 1023).forEach(shards::set);
+
+    loader.load(second, shards);
+    loader.load(second, shards);
+    loader.load(first, shards);
+
+    assertThat(kept(second, entries))
+        .isNotEmpty()
+        .isEqualTo(entries.stream().filter(entry -> shards.get(entry.key().shard())).toList());
+    assertThat(store.opened).isEqualTo(1);
+    loader.load(second, Segment.allShards());
+    assertThat(kept(second, entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void smallSegmentsAreMergedAndExpiredOnesDeleted() {
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 250; i++) {
+      entries.addAll(upload(entries(2, NOW + i, NOW + DAY)));
+    }
+    assertThat(store.list(Shelf.ROOT)).hasSizeLessThan(20);
+    loader.load(second, Segment.allShards());
+    assertThat(kept(second, entries)).isEqualTo(entries);
+
+    writer.deleteExpired(NOW + DAY - 1);
+    assertThat(store.list(Shelf.ROOT)).isNotEmpty();
+    writer.deleteExpired(NOW + DAY);
+    assertThat(store.list(Shelf.ROOT)).isEmpty();
+  }
+
+  @Test
+  void answersWaitForAStoreThatIsDown() {
+    store.down = true;
+    List<Entry> entries = upload(entries(10, NOW, NOW + DAY));
+    store.down = false;
+    writer.upload();
+
+    loader.load(second, Segment.allShards());
+    assertThat(kept(second, entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void aDamagedSegmentGivesNothingAndSpoilsNoOther() {
+    List<Entry> damaged = upload(entries(1, NOW, NOW + DAY));
+    String key = store.list(Shelf.ROOT).getFirst().key();
+    byte[] bytes = store.get(key).orElseThrow().clone();
+    bytes[bytes.length - 1] ^= 1;
+    store.put(key, bytes);
+    List<Entry> good = upload(entries(10, NOW + 1, NOW + DAY));
+
+    loader.load(second, Segment.allShards());
+
+    assertThat(second.get(List.of(LocalAnswers.key(SHELF, damaged.getFirst().key()))))
+        .containsOnlyNulls();
+    assertThat(kept(second, good)).isEqualTo(good);
+  }
+
+  @Test
+  void theOldestGoWhenTheDiskIsOverItsCapAndTheExpiredAtAnyTime() {
+    List<List<Entry>> batches =
+        IntStream.range(0, 30).mapToObj(i -> entries(1000, NOW + i, NOW + DAY + i)).toList();
+    batches.forEach(first::put);
+    assertThat(first.isOverCap()).isTrue();
+
+    for (int round = 0; round < 10 && first.isOverCap(); round++) {
+      first.trim(NOW);
+    }
+
+    assertThat(first.isOverCap()).isFalse();
+    assertThat(kept(first, batches.getFirst())).isEmpty();
+    first.trim(NOW + DAY + 28);
+    assertThat(kept(first, batches.get(28))).isEmpty();
+    assertThat(kept(first, batches.get(29))).hasSize(1000);
+  }
+
+  private List<Entry> upload(List<Entry> entries) {
+    writer.add(entries);
+    writer.upload();
+    return entries;
+  }
+
+  private List<Entry> entries(int count, long storedAt, long expiresAt) {
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      byte[] value = new byte[100];
+      random.nextBytes(value);
+      CallKey key = new CallKey(random.nextLong(), random.nextLong(), 0, 0);
+      entries.add(new Entry(SHELF, key, new Stored(storedAt, expiresAt, 1, value)));
+    }
+    return entries;
+  }
+
+  private static List<Entry> kept(LocalAnswers local, List<Entry> entries) {
+    return entries.stream()
+        .filter(
+            entry ->
+                local.get(List.of(LocalAnswers.key(SHELF, entry.key()))).getFirst()
+                        instanceof Stored found
+                    && Arrays.equals(found.encode(), entry.stored().encode()))
+        .toList();
+  }
+
+  private static final class WatchedStore extends InMemoryStore {
+    volatile boolean down;
+    volatile int opened;
+
+    @Override
+    public void put(String key, byte[] content) {
+      if (down) {
+        throw StoreException.unclear("the store is down", null);
+      }
+      super.put(key, content);
+    }
+
+    @Override
+    public synchronized Reader open(String key) {
+      opened++;
+      return super.open(key);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.lanternfish.calls.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private final FairQueue<String> queue = new FairQueue<>();
+
+  @Test
+  void aUserGainsNothingByRunningMoreStatements() {
+    queue.offer("greedy 1", false, "greedy", "1");
+    queue.offer("greedy 2", false, "greedy", "2");
+    queue.offer("ana", false, "ana", "3");
+
+    assertThat(serve(100)).isEqualTo(Map.of("ana", 50, "greedy 1", 25, "greedy 2", 25));
+  }
+
+  @Test
+  void aJobKeepsItsFloorAndTakesWhatIsLeft() {
+    queue.offer("job", true, "etl", "1");
+    assertThat(serve(10)).isEqualTo(Map.of("job", 10));
+
+    queue.offer("ana", false, "ana", "2");
+    assertThat(queue.peek()).isEqualTo("ana");
+    assertThat(serve(100)).isEqualTo(Map.of("ana", 80, "job", 20));
+
+    queue.drop();
+    assertThat(serve(10)).isEqualTo(Map.of("job", 10));
+    queue.drop();
+    assertThat(queue.peek()).isNull();
+  }
+
+  private Map<String, Integer> serve(int turns) {
+    Map<String, Integer> served = new TreeMap<>();
+    for (int turn = 0; turn < turns; turn++) {
+      served.merge(queue.peek(), 1, Integer::sum);
+      queue.served();
+    }
+    return served;
+  }
+}

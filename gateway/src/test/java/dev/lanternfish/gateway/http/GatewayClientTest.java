@@ -1,0 +1,266 @@
+package dev.lanternfish.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.FakeModel;
+import dev.lanternfish.net.Transport;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GatewayClientTest {
+  private final FakeModel model = FakeModel.start(Map.of("median", "5ms", "tail_share", 0));
+  private final Transport transport = new Transport("test", 1);
+  private final Queue<Call> waiting = new ArrayDeque<>();
+  private GatewayClient client;
+  private Target target;
+
+  @AfterEach
+  void stop() {
+    transport.close();
+    model.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP_1_1,requests_per_connection", "HTTP_2,max_streams"})
+  void eachReplyBelongsToItsRequestOverManyConnections(Gateway.Http http, String cap) {
+    model.client().configure(Map.of(cap, 10));
+    connect(model.url(), http, Duration.ofSeconds(60));
+
+    List<Call> calls = IntStream.range(0, 400).mapToObj(i -> call("row " + i)).toList();
+
+    calls.forEach(call -> assertThat(call.ending()).contains(Answers.to(call.text).text()));
+    assertThat(model.client().stats().answered).isEqualTo(400);
+    await().until(() -> calls.stream().allMatch(call -> call.arrivals.get() == call.sends.get()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void arrivalIsKnownBeforeTheReplyAndAnAbortReachesTheGateway(Gateway.Http http) {
+    model.client().configure(Map.of("stalled", true));
+    connect(model.url(), http, Duration.ofSeconds(60));
+
+    Call call = call("x".repeat(300_000));
+    await().until(() -> call.arrivals.get() == 1 && model.client().stats().inFlight == 1);
+    transport.group().execute(() -> call.exchange.abort());
+
+    await().until(() -> model.client().stats().abandoned == 1);
+    assertThat(call.ending).isNotDone();
+    assertThat(call.arrivals).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP_1_1,false", "HTTP_2,false", "HTTP_2,true"})
+  void aResetFailsTheRequestAndIsNeverResent(Gateway.Http http, boolean wholeConnection) {
+    model.client().configure(Map.of("share_reset", 1, "reset_whole_conn", wholeConnection));
+    connect(model.url(), http, Duration.ofSeconds(60));
+
+    Call call = call("row");
+
+    assertThat(call.ending()).startsWith("failed: ");
+    await().until(() -> call.arrivals.get() == 1);
+    assertThat(model.client().stats().arrivals).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void aTimeoutHangsUp(Gateway.Http http) {
+    model.client().configure(Map.of("stalled", true));
+    connect(model.url(), http, Duration.ofMillis(500));
+
+    assertThat(call("row").ending()).isEqualTo("failed: no reply within 0.5 s");
+    await().until(() -> model.client().stats().abandoned == 1);
+  }
+
+  @Test
+  void goAwayTurnsAwayOnlyTheStreamsThatItDisowns() throws Exception {
+    HexFormat hex = HexFormat.ofDelimiter(" ");
+    byte[] settings = hex.parseHex("00 00 00 04 00 00 00 00 00");
+    byte[] goAwayAfterStreamThree =
+        hex.parseHex("00 00 08 07 00 00 00 00 00 00 00 00 03 00 00 00 00");
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      connect(
+          URI.create("http://127.0.0.1:" + server.getLocalPort()),
+          Gateway.Http.HTTP_2,
+          Duration.ofSeconds(60));
+      Call first = call("first");
+      Call second = call("second");
+      try (Socket old = server.accept()) {
+        old.getOutputStream().write(settings);
+        await().until(() -> second.sends.get() == 1);
+        old.getOutputStream().write(goAwayAfterStreamThree);
+        try (Socket next = server.accept()) {
+          next.getOutputStream().write(settings);
+          await().until(() -> second.sends.get() == 2);
+          assertThat(first.sends).hasValue(1);
+          assertThat(first.ending).isNotDone();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRefusedConnectionIsTroubleThatMayPass() throws Exception {
+    int port;
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = taken.getLocalPort();
+    }
+    connect(URI.create("http://127.0.0.1:" + port), Gateway.Http.AUTO, Duration.ofSeconds(60));
+    call("row");
+
+    GatewayClient.Trouble trouble = awaitTrouble();
+
+    assertThat(trouble.cause()).contains("refused");
+    assertThat(trouble.lasting()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"h2,1", "http/1.1,0"})
+  void tlsNegotiatesTheProtocol(String protocol, int overHttp2, @TempDir Path directory)
+      throws Exception {
+    try (TlsFront front = new TlsFront(model.url(), protocol)) {
+      front.trust(directory);
+      connect(front.url("localhost"), Gateway.Http.AUTO, Duration.ofSeconds(60));
+
+      assertThat(call("row").ending()).contains(Answers.to("row").text());
+      assertThat(model.client().stats().arrivalsHttp2).isEqualTo(overHttp2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"localhost,false", "127.0.0.1,true"})
+  void nothingIsSentToAnUnknownIssuerOrAnotherName(
+      String host, boolean trusted, @TempDir Path directory) throws Exception {
+    try (TlsFront front = new TlsFront(model.url(), "h2")) {
+      if (trusted) {
+        front.trust(directory);
+      }
+      connect(front.url(host), Gateway.Http.AUTO, Duration.ofSeconds(60));
+      call("row");
+
+      GatewayClient.Trouble trouble = awaitTrouble();
+
+      assertThat(trouble.cause()).contains("certificate is not trusted");
+      assertThat(trouble.lasting()).isTrue();
+      assertThat(model.client().stats().arrivals).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retry-after,2,2000",
+    "retry-after,0.25,250",
+    "retry-after-ms,40,40",
+    "retry-after,86400,120000",
+    "retry-after,-1,0",
+    "retry-after,soon,0",
+    "retry-after,'Fri, 31 Dec 2100 00:00:00 GMT',120000"
+  })
+  void readsEverySpellingOfRetryAfter(String header, String value, long millis) {
+    Reply reply = Reply.of(429, Map.of(header, value)::get, new byte[0]);
+    assertThat(reply.retryAfter()).hasMillis(millis);
+  }
+
+  private void connect(URI url, Gateway.Http http, Duration timeout) {
+    Gateway gateway = new Gateway("main", url, new Quota(0, 0, 0, 0), null, timeout, http);
+    target = new Target(url, "chat/completions", null);
+    client =
+        onLoop(() -> new GatewayClient(transport, gateway, Duration.ofSeconds(30), this::pump));
+  }
+
+  private GatewayClient.Trouble awaitTrouble() {
+    return await().until(() -> onLoop(client::trouble), Objects::nonNull);
+  }
+
+  private <T> T onLoop(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, transport.group()).join();
+  }
+
+  private Call call(String text) {
+    Call call = new Call(text);
+    call.enqueue();
+    return call;
+  }
+
+  private void pump() {
+    while (!waiting.isEmpty() && client.ready(waiting.size())) {
+      Call call = waiting.remove();
+      String body =
+          "{\"model\":\"m\",\"messages\":[{\"role\":\"user\",\"content\":\"" + call.text + "\"}]}";
+      call.sends.incrementAndGet();
+      call.exchange = client.send(target, body.getBytes(UTF_8), call);
+    }
+    client.flush();
+  }
+
+  private final class Call implements Exchange.Listener {
+    final String text;
+    final AtomicInteger sends = new AtomicInteger();
+    final AtomicInteger arrivals = new AtomicInteger();
+    final CompletableFuture<String> ending = new CompletableFuture<>();
+    Exchange exchange;
+
+    Call(String text) {
+      this.text = text;
+    }
+
+    void enqueue() {
+      transport
+          .group()
+          .execute(
+              () -> {
+                waiting.add(this);
+                pump();
+              });
+    }
+
+    String ending() {
+      return ending.orTimeout(30, TimeUnit.SECONDS).join();
+    }
+
+    @Override
+    public void arrived() {
+      arrivals.incrementAndGet();
+    }
+
+    @Override
+    public void replied(Reply reply) {
+      ending.complete(new String(reply.body(), UTF_8));
+    }
+
+    @Override
+    public void failed(String cause) {
+      ending.complete("failed: " + cause);
+    }
+
+    @Override
+    public void turnedAway() {
+      enqueue();
+    }
+  }
+}
