@@ -29,4 +29,16 @@ public record CallStats(
         outputTokens + other.outputTokens,
         cost + other.cost);
   }
+
+  public CallStats minus(CallStats other) {
+    return new CallStats(
+        calls - other.calls,
+        retries - other.retries,
+        hedges - other.hedges,
+        sharedCalls - other.sharedCalls,
+        cacheHits - other.cacheHits,
+        inputTokens - other.inputTokens,
+        outputTokens - other.outputTokens,
+        cost - other.cost);
+  }
 }

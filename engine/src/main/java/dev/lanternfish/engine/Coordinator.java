@@ -1,0 +1,191 @@
+package dev.lanternfish.engine;
+
+import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.activity.Activities;
+import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.session.Sessions;
+import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.net.Rpc;
+import dev.lanternfish.pgwire.Backend;
+import dev.lanternfish.pgwire.CancelKey;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.ScramVerifier;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.TableStatistics;
+import dev.lanternfish.planner.Planner;
+import dev.lanternfish.scheduler.StatementRunner;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.Tables;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's SQL service. Any number of them may serve one cluster, and none keeps state that
+ * matters.
+ */
+public final class Coordinator implements Backend, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration LIMIT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(10);
+
+  private final Services services;
+  private final Jobs jobs;
+  private final Sessions sessions;
+  private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
+
+  /** Registers its handlers with {@code rpc}, so make it before the node joins the cluster. */
+  public Coordinator(
+      Rpc rpc,
+      Cluster cluster,
+      Catalog catalog,
+      Storage storage,
+      StatementRunner runner,
+      ModelCalls calls) {
+    var coordinators = new Coordinators(rpc, cluster.membership());
+    var usage = new UsageLedger(catalog, coordinators);
+    services =
+        new Services(
+            cluster,
+            catalog,
+            storage,
+            new Tables(storage, catalog),
+            new Planner(new Planning(storage, cluster.membership())),
+            runner,
+            calls,
+            coordinators,
+            new Activities(coordinators, usage),
+            usage);
+    calls.limitUsers(usage::room);
+    jobs = new Jobs(services);
+    sessions = new Sessions(services, jobs);
+  }
+
+  private record Planning(Storage storage, Membership membership) implements Planner.Environment {
+    @Override
+    public TableStatistics statistics(Scan scan) {
+      return storage.statistics(scan);
+    }
+
+    @Override
+    public int workers() {
+      return membership.activeWorkers().size();
+    }
+  }
+
+  /**
+   * Sets up a new cluster's catalog, and starts to look after jobs.
+   *
+   * @param administratorPassword ignored if the cluster already has its administrator
+   */
+  public void start(String administratorPassword) {
+    Bootstrap.ensure(services.catalog(), administratorPassword);
+    tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
+    tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
+    tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
+    tasks.add(new Periodic("update-limits", LIMIT_INTERVAL, services.usage()::updateRooms));
+    tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
+    tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
+  }
+
+  @Override
+  public ScramVerifier verifier(String user) {
+    var catalog = new Draft(services.catalog().snapshot());
+    return catalog
+        .get(Keyspace.ROLES, user)
+        .filter(RoleEntry::login)
+        .map(RoleEntry::password)
+        .orElseGet(() -> ScramVerifier.decoy(Bootstrap.secret(catalog) + user));
+  }
+
+  @Override
+  public Session open(String user, String database, Map<String, String> settings, Client client) {
+    if (!database.equals(Bootstrap.DATABASE)) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist: connect to \"%s\""
+              .formatted(database, Bootstrap.DATABASE));
+    }
+    return sessions.open(user, settings, client);
+  }
+
+  @Override
+  public void cancel(CancelKey key) {
+    sessions.cancel(key);
+  }
+
+  public boolean checkPassword(String user, String password) {
+    return verifier(user).matches(password);
+  }
+
+  /**
+   * Runs and commits one statement in a session of its own, for a user whose password the caller
+   * has checked. It blocks, and fails with a SqlException.
+   *
+   * @param maxRows bounds the rows, and the model calls made for them
+   * @param parameters the values of $1, $2 and so on, as text
+   */
+  public QueryResult query(String user, String sql, int maxRows, String... parameters) {
+    var client = new CollectingClient();
+    try (Session session = sessions.open(user, Map.of(), client)) {
+      session.prepare("", sql, List.of());
+      List<SqlType> types = session.describeStatement("").parameters();
+      if (types.size() != parameters.length) {
+        throw new SqlException(
+            SqlState.UNDEFINED_PARAMETER, "the statement needs " + types.size() + " parameters");
+      }
+      List<Expr.Constant> values =
+          IntStream.range(0, parameters.length)
+              .mapToObj(
+                  i ->
+                      new Expr.Constant(
+                          types.get(i),
+                          TextFormat.parse(types.get(i), parameters[i], session.timeZone())))
+              .toList();
+      session.bind("", "", values, List.of());
+      session.describePortal("").ifPresent(client::describe);
+      session.execute("", maxRows);
+      session.sync();
+    }
+    return client.result();
+  }
+
+  /** Leaves its jobs to another coordinator. */
+  @Override
+  public void close() {
+    tasks.forEach(Periodic::close);
+    jobs.close();
+    try {
+      services.usage().save();
+    } catch (SqlException e) {
+      LOG.warn("The last seconds of usage were not saved: {}", e.getMessage());
+    }
+  }
+
+  private void cleanUp() {
+    if (services.coordinators().isKeeper()) {
+      sessions.dropOrphanedRelations();
+      services.usage().expire();
+    }
+    // On every coordinator, since it also renews the pin on what its own statements read.
+    services.tables().collectGarbage();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.lanternfish.engine;
+
+import dev.lanternfish.core.type.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a script that was run in this process: that of its last statement.
+ *
+ * @param rows each value in PostgreSQL's text form, or null
+ * @param truncated whether rows beyond the limit were left out
+ */
+public record QueryResult(
+    List<Column> columns,
+    List<List<@Nullable String>> rows,
+    boolean truncated,
+    String tag,
+    List<String> notices) {}

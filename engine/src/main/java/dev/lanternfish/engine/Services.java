@@ -1,0 +1,24 @@
+package dev.lanternfish.engine;
+
+import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.engine.activity.Activities;
+import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.planner.Planner;
+import dev.lanternfish.scheduler.StatementRunner;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.Tables;
+
+/** The parts of a coordinator that its statements share. */
+public record Services(
+    Cluster cluster,
+    Catalog catalog,
+    Storage storage,
+    Tables tables,
+    Planner planner,
+    StatementRunner runner,
+    ModelCalls calls,
+    Coordinators coordinators,
+    Activities activities,
+    UsageLedger usage) {}

@@ -1,0 +1,266 @@
+package dev.lanternfish.engine.activity;
+
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.ExecutionStats;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One statement from its start to its end: the way to cancel it, and its figures. Thread-safe. */
+public final class Activity {
+  private static final int MAX_SQL_LENGTH = 10_000;
+  private static final DateTimeFormatter ID_TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
+
+  /** One plan that the statement has run. Its execution is let go once its figures are final. */
+  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats) {}
+
+  private final String id;
+  private final String user;
+  private final @Nullable String job;
+  private final String sql;
+  private final CallStats spentBefore;
+  private final Instant started = Instant.now();
+  private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+  private final List<Run> runs = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Execution running;
+  private volatile @Nullable Supplier<Progress> awaited;
+  private volatile long rows;
+  private volatile @Nullable Failure failure;
+  private volatile @Nullable Instant ended;
+
+  /**
+   * @param spentBefore by the earlier runs of a job
+   */
+  public Activity(String id, String user, @Nullable String job, String sql, CallStats spentBefore) {
+    this.id = id;
+    this.user = user;
+    this.job = job;
+    this.sql = Ascii.truncate(sql, MAX_SQL_LENGTH, "...");
+    this.spentBefore = spentBefore;
+  }
+
+  public Activity(String user, String sql) {
+    this(newId(), user, null, sql, CallStats.ZERO);
+  }
+
+  public static String newId() {
+    return ID_TIME.format(Instant.now())
+        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
+  }
+
+  public static SqlException cancelledByUser() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  public boolean isJob() {
+    return job != null;
+  }
+
+  public void cancel(SqlException reason) {
+    cancelled.complete(reason);
+    Execution execution = running;
+    if (execution != null) {
+      execution.cancel(cancelled.join());
+    }
+  }
+
+  /** Cancels the statement after a time, unless that is zero or the timer is cancelled first. */
+  public Future<?> cancelAfter(Duration timeout) {
+    var timer = new CompletableFuture<SqlException>();
+    if (timeout.isPositive()) {
+      timer.completeOnTimeout(
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"),
+          timeout.toMillis(),
+          TimeUnit.MILLISECONDS);
+      timer.thenAccept(this::cancel);
+    }
+    return timer;
+  }
+
+  public void checkNotCancelled() {
+    if (cancelled.isDone()) {
+      throw cancelled.join();
+    }
+  }
+
+  /** Sleeps, but throws as soon as the statement is cancelled. */
+  public void pause(Duration time) {
+    try {
+      throw Uninterruptibles.getUninterruptibly(cancelled, time);
+    } catch (TimeoutException | ExecutionException _) {
+      // It was not cancelled.
+    }
+  }
+
+  /** Follows an execution until {@link #detach}. */
+  public void attach(PlannedQuery plan, Execution execution) {
+    runs.add(new Run(plan, execution::stats));
+    running = execution;
+    if (cancelled.isDone()) {
+      execution.cancel(cancelled.join());
+    }
+  }
+
+  /** Closes the attached execution and keeps its figures. */
+  public void detach() {
+    Execution execution = running;
+    if (execution != null) {
+      running = null;
+      execution.close();
+      ExecutionStats last = execution.stats();
+      runs.set(runs.size() - 1, new Run(runs.getLast().plan(), () -> last));
+    }
+  }
+
+  /** Makes this statement's notices report another's progress, as WAIT FOR JOB does. */
+  public void reportProgressOf(Supplier<Progress> other) {
+    awaited = other;
+  }
+
+  /** Passes a cancel on to another statement and reports its progress, as FETCH does. */
+  public void standFor(Activity other) {
+    cancelled.thenAccept(other::cancel);
+    reportProgressOf(other::progress);
+  }
+
+  public Notice progressNotice() {
+    Supplier<Progress> other = awaited;
+    return (other == null ? progress() : other.get()).notice();
+  }
+
+  public void countRows(long more) {
+    rows = rows + more;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  /** Returns false if it had already ended. */
+  synchronized boolean end(@Nullable SqlException error) {
+    if (ended != null) {
+      return false;
+    }
+    detach();
+    failure = error == null ? null : Failure.of(error);
+    ended = Instant.now();
+    return true;
+  }
+
+  public boolean callsModels() {
+    return runs.stream().anyMatch(run -> !run.plan().plan().callSites().isEmpty());
+  }
+
+  public Progress progress() {
+    double fraction = 0;
+    long rowsDone = 0;
+    long estimatedCalls = 0;
+    CallStats calls = spentBefore;
+    Map<Answer.Reason, Long> failedRows = Map.of();
+    // Rows and failures are those of the last plan: an UPDATE's first only finds the files.
+    for (Run run : runs) {
+      ExecutionStats stats = run.stats().get();
+      fraction = stats.progress();
+      rowsDone = stats.rowsDone();
+      failedRows = stats.failedRows().isEmpty() ? failedRows : stats.failedRows();
+      estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
+      calls = calls.plus(stats.calls());
+    }
+    var progress = new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows);
+    return ended != null && failure == null ? progress.completed(rows) : progress;
+  }
+
+  /** What each call site has used, leaving out the earlier runs of a job. */
+  public List<QueryInfo.SiteUsage> sites() {
+    List<QueryInfo.SiteUsage> sites = new ArrayList<>();
+    for (Run run : runs) {
+      Map<Integer, CallStats> used = run.stats().get().callsBySite();
+      for (CallSite site : run.plan().plan().callSites()) {
+        sites.add(
+            new QueryInfo.SiteUsage(
+                sites.size(),
+                site.function().sqlName(),
+                site.model().name(),
+                used.getOrDefault(site.id(), CallStats.ZERO)));
+      }
+    }
+    return sites;
+  }
+
+  /** The lines of the plans that have run, with their real figures so far. */
+  public List<String> analyzedPlan() {
+    return runs.stream()
+        .flatMap(
+            run ->
+                run
+                    .plan()
+                    .explainAnalyze(run.stats().get().rowsByNode(), run.stats().get().callsBySite())
+                    .stream())
+        .toList();
+  }
+
+  QueryInfo info(String coordinator, boolean withPlan) {
+    Execution execution = running;
+    ExecutionStats stats = execution == null ? null : execution.stats();
+    return new QueryInfo(
+        id,
+        coordinator,
+        user,
+        job,
+        sql,
+        state(stats != null && stats.queued()),
+        started,
+        ended,
+        rows,
+        progress(),
+        stats == null ? 0 : stats.bufferedBytes(),
+        sites(),
+        failure,
+        withPlan ? String.join("\n", analyzedPlan()) : null);
+  }
+
+  QueryInfo.State state(boolean queued) {
+    if (ended == null && !cancelled.isDone()) {
+      return queued ? QueryInfo.State.QUEUED : QueryInfo.State.RUNNING;
+    }
+    Failure error = ended == null ? Failure.of(cancelled.join()) : failure;
+    if (error == null) {
+      return QueryInfo.State.FINISHED;
+    }
+    return error.state() == SqlState.QUERY_CANCELED
+        ? QueryInfo.State.CANCELLED
+        : QueryInfo.State.FAILED;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.lanternfish.engine.activity;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.pgwire.Notice;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * How far a statement has got, and what that has cost.
+ *
+ * @param fraction from 0 to 1
+ * @param failedRows the answers that became NULL, by reason
+ */
+public record Progress(
+    double fraction,
+    long rowsDone,
+    long estimatedCalls,
+    CallStats calls,
+    Map<Answer.Reason, Long> failedRows) {
+  public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of());
+
+  public Progress completed(long rows) {
+    return new Progress(1, rows, estimatedCalls, calls, failedRows);
+  }
+
+  public long failedRowCount() {
+    return failedRows.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Such as "3 refused, 1 cut off". */
+  public String failureReasons() {
+    return new TreeMap<>(failedRows)
+        .entrySet().stream()
+            .map(
+                failed ->
+                    failed.getValue()
+                        + " "
+                        + failed.getKey().name().toLowerCase(Locale.ROOT).replace('_', ' '))
+            .collect(joining(", "));
+  }
+
+  /** The notice that counts the NULLs, if there are any. */
+  public Optional<Notice> nullNotice() {
+    long count = failedRowCount();
+    return count == 0
+        ? Optional.empty()
+        : Optional.of(
+            Notice.of(
+                "%d model %s failed and gave NULL: %s"
+                    .formatted(count, count == 1 ? "call" : "calls", failureReasons())));
+  }
+
+  public Notice notice() {
+    return Notice.of(
+        String.format(
+            Locale.ROOT,
+            "progress: %.0f%%, %,d rows, %,d model calls, cost %.4f",
+            fraction * 100,
+            rowsDone,
+            calls.calls(),
+            calls.cost()));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.lanternfish.engine.activity;
+
+import dev.lanternfish.core.model.CallStats;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement as system.queries shows it.
+ *
+ * @param job the job that it runs, if any
+ * @param rows returned or written; known once it has finished
+ * @param plan null unless it was asked for
+ */
+public record QueryInfo(
+    String id,
+    String coordinator,
+    String user,
+    @Nullable String job,
+    String sql,
+    State state,
+    Instant started,
+    @Nullable Instant ended,
+    long rows,
+    Progress progress,
+    long bufferedBytes,
+    List<SiteUsage> sites,
+    @Nullable Failure failure,
+    @Nullable String plan) {
+  public enum State {
+    QUEUED,
+    RUNNING,
+    FINISHED,
+    FAILED,
+    CANCELLED
+  }
+
+  /** What one call site has used. */
+  public record SiteUsage(int site, String function, String model, CallStats stats) {}
+}

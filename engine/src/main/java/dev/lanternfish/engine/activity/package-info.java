@@ -1,0 +1,2 @@
+/** Running statements, their figures, and what each user has spent. */
+package dev.lanternfish.engine.activity;

@@ -1,0 +1,45 @@
+package dev.lanternfish.engine.catalog;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Who owns an object, and what each other role may do with it. */
+public record Access(String owner, Map<String, Set<Privilege>> grants) {
+  /** The role that every user belongs to. */
+  public static final String PUBLIC = "public";
+
+  public static Access ownedBy(String owner) {
+    return new Access(owner, Map.of());
+  }
+
+  public Access withOwner(String newOwner) {
+    return new Access(newOwner, grants);
+  }
+
+  public Access grant(String role, Set<Privilege> privileges) {
+    return with(role, Sets.union(of(role), privileges));
+  }
+
+  public Access revoke(String role, Set<Privilege> privileges) {
+    return with(role, Sets.difference(of(role), privileges));
+  }
+
+  public Set<Privilege> of(String role) {
+    return grants.getOrDefault(role, Set.of());
+  }
+
+  public boolean mentions(String role) {
+    return owner.equals(role) || grants.containsKey(role);
+  }
+
+  private Access with(String role, Set<Privilege> privileges) {
+    Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
+    changed.put(role, new TreeSet<>(privileges));
+    changed.values().removeIf(Set::isEmpty);
+    return new Access(owner, changed);
+  }
+}

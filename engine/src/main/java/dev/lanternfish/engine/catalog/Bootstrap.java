@@ -1,0 +1,66 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.pgwire.ScramVerifier;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.Set;
+import java.util.UUID;
+
+/** The entries that a new cluster starts with. */
+public final class Bootstrap {
+  public static final String ADMINISTRATOR = "admin";
+  public static final String DATABASE = "lanternfish";
+
+  /** The version of the stored form of the engine's entries. */
+  private static final int FORMAT = 1;
+
+  private static final Keyspace<Installation> INSTALLATION =
+      Keyspace.of("engine", Installation.class);
+  private static final String NAME = "installation";
+
+  /**
+   * @param secret known to every coordinator and to no client
+   */
+  record Installation(int format, String secret) {}
+
+  private Bootstrap() {}
+
+  /** Does nothing if any coordinator has done it before, so the password is only the first one. */
+  public static void ensure(Catalog store, String administratorPassword) {
+    Edit install =
+        catalog -> {
+          if (!catalog.contains(INSTALLATION, NAME)) {
+            install(catalog, administratorPassword);
+          }
+        };
+    int format = new Draft(store.commit(install::changeOf)).require(INSTALLATION, NAME).format();
+    if (format != FORMAT) {
+      throw SqlException.unsupported("format " + format + " of the catalog's entries");
+    }
+  }
+
+  public static String secret(Draft catalog) {
+    return catalog.require(INSTALLATION, NAME).secret();
+  }
+
+  private static void install(Draft catalog, String password) {
+    if (password.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_PASSWORD, "a new cluster needs a password for its administrator");
+    }
+    catalog.put(INSTALLATION, NAME, new Installation(FORMAT, UUID.randomUUID().toString()));
+    catalog.put(
+        Keyspace.ROLES,
+        ADMINISTRATOR,
+        RoleEntry.named(ADMINISTRATOR).withAttributes(true, true, ScramVerifier.of(password)));
+    Access everyone =
+        Access.ownedBy(ADMINISTRATOR)
+            .grant(
+                Access.PUBLIC,
+                Set.of(AccessStatement.Privilege.USAGE, AccessStatement.Privilege.CREATE));
+    catalog.put(
+        Keyspace.SCHEMAS, SchemaEntry.PUBLIC, new SchemaEntry(SchemaEntry.PUBLIC, everyone));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Typed access to a catalog snapshot, and to the changes that an {@link Edit} has made to it. */
+public final class Draft {
+  private final CatalogSnapshot base;
+  private Change change = Change.NONE;
+  private @Nullable CatalogSnapshot changed;
+
+  public Draft(CatalogSnapshot base) {
+    this.base = base;
+  }
+
+  public <T> Optional<T> get(Keyspace<T> space, String name) {
+    return current().get(space.key(name), space.type());
+  }
+
+  public <T> T require(Keyspace<T> space, String name) {
+    return get(space, name).orElseThrow(() -> space.missing(name));
+  }
+
+  public boolean contains(Keyspace<?> space, String name) {
+    return current().contains(space.key(name));
+  }
+
+  public <T> List<T> list(Keyspace<T> space) {
+    return List.copyOf(current().list(space.key(""), space.type()).values());
+  }
+
+  /** The entries whose names are a {@link Keyspace#path} in this group. */
+  public <T> List<T> list(Keyspace<T> space, String group) {
+    return List.copyOf(current().list(space.key(Keyspace.path(group, "")), space.type()).values());
+  }
+
+  public <T> void create(Keyspace<T> space, String name, T entry) {
+    if (contains(space, name)) {
+      throw space.duplicate(name);
+    }
+    put(space, name, entry);
+  }
+
+  public <T> void update(Keyspace<T> space, String name, UnaryOperator<T> update) {
+    put(space, name, update.apply(require(space, name)));
+  }
+
+  public <T> void put(Keyspace<T> space, String name, T entry) {
+    add(Change.NONE.put(space.key(name), entry));
+  }
+
+  public void remove(Keyspace<?> space, String name) {
+    if (!contains(space, name)) {
+      throw space.missing(name);
+    }
+    add(Change.NONE.delete(space.key(name)));
+  }
+
+  /** Adds a change of keys that another module defines. */
+  public void add(Change more) {
+    change = change.and(more);
+    changed = null;
+  }
+
+  /** The relation as it stands now, unless another transaction has dropped or renamed it. */
+  public RelationEntry latest(RelationEntry seen) {
+    return get(Keyspace.RELATIONS, seen.key())
+        .filter(found -> found.oid() == seen.oid())
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "another transaction dropped or renamed %s \"%s\""
+                        .formatted(seen.kind(), seen.name())));
+  }
+
+  Change change() {
+    return change;
+  }
+
+  private CatalogSnapshot current() {
+    if (changed == null) {
+      changed = base.with(change);
+    }
+    return changed;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+
+/** A user with every role that they belong to, and so what they may do. */
+public record Principal(String name, boolean administrator, Set<String> roles) {
+  public static Principal of(Draft catalog, String user) {
+    RoleEntry role = catalog.require(Keyspace.ROLES, user);
+    Set<String> roles = new HashSet<>(Set.of(user, Access.PUBLIC));
+    Deque<String> unvisited = new ArrayDeque<>(role.memberOf());
+    while (!unvisited.isEmpty()) {
+      String next = unvisited.remove();
+      if (roles.add(next)) {
+        catalog.get(Keyspace.ROLES, next).ifPresent(group -> unvisited.addAll(group.memberOf()));
+      }
+    }
+    return new Principal(user, role.superuser(), roles);
+  }
+
+  public boolean owns(Access access) {
+    return administrator || roles.contains(access.owner());
+  }
+
+  public boolean may(Privilege privilege, Access access) {
+    return owns(access) || roles.stream().anyMatch(role -> access.of(role).contains(privilege));
+  }
+
+  /** Whether this user may see and cancel the statements of that one. */
+  public boolean oversees(String user) {
+    return administrator || name.equals(user);
+  }
+
+  public void require(Privilege privilege, Access access, String kind, String object) {
+    check(may(privilege, access), "permission denied for " + kind + " " + object);
+  }
+
+  public void requireOwner(Access access, String kind, String object) {
+    check(owns(access), "must be owner of " + kind + " " + object);
+  }
+
+  public void requireOwner(RelationEntry relation) {
+    requireOwner(relation.access(), relation.kind(), relation.name());
+  }
+
+  public void requireAdministrator(String action) {
+    check(administrator, "permission denied: only an administrator may " + action);
+  }
+
+  private static void check(boolean allowed, String message) {
+    if (!allowed) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.lanternfish.engine.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.tables.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table or a view.
+ *
+ * @param oid stays the same through a rename, and differs in a new relation of the same name
+ * @param comments by column name, with the relation's own under the empty name
+ */
+public record RelationEntry(
+    int oid, String schema, String name, Access access, Body body, Map<String, String> comments) {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Stored.class, name = "stored"),
+    @JsonSubTypes.Type(value = External.class, name = "external"),
+    @JsonSubTypes.Type(value = View.class, name = "view")
+  })
+  public sealed interface Body {}
+
+  /** An Iceberg table in our store, whose columns and files the tables module keeps. */
+  public record Stored() implements Body {}
+
+  /** An Iceberg table that another engine writes. */
+  public record External(String location, List<Column> columns) implements Body {}
+
+  public record View(String sql, List<Column> columns, List<Dependency> dependencies)
+      implements Body {}
+
+  /**
+   * What a name in a view's query meant when the view was made. The view keeps that meaning when
+   * the relation or its columns are renamed, or columns are added.
+   */
+  public record Dependency(QualifiedName written, QualifiedName target, List<String> columns) {}
+
+  public static String key(QualifiedName name) {
+    return Keyspace.path(requireNonNull(name.schema()), name.name());
+  }
+
+  public String key() {
+    return key(qualifiedName());
+  }
+
+  public QualifiedName qualifiedName() {
+    return new QualifiedName(schema, name);
+  }
+
+  public String kind() {
+    return body instanceof View ? "view" : "table";
+  }
+
+  public boolean temporary() {
+    return schema.startsWith(SchemaEntry.TEMPORARY_PREFIX);
+  }
+
+  public boolean dependsOn(QualifiedName relation) {
+    return body instanceof View view
+        && view.dependencies().stream().anyMatch(used -> used.target().equals(relation));
+  }
+
+  /** The name of what must be a table in our store. */
+  public TableName tableName() {
+    return switch (body) {
+      case Stored _ -> new TableName(schema, name);
+      case External _ -> throw SqlException.unsupported("changing the external table " + name);
+      case View _ ->
+          throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+    };
+  }
+
+  public RelationEntry withName(String newName) {
+    return new RelationEntry(oid, schema, newName, access, body, comments);
+  }
+
+  public RelationEntry withAccess(Access changed) {
+    return new RelationEntry(oid, schema, name, changed, body, comments);
+  }
+
+  public RelationEntry withBody(Body changed) {
+    return new RelationEntry(oid, schema, name, access, changed, comments);
+  }
+
+  public RelationEntry withComment(String column, @Nullable String text) {
+    Map<String, String> changed = new TreeMap<>(comments);
+    changed.compute(column, (_, _) -> text);
+    return new RelationEntry(oid, schema, name, access, body, changed);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.ScramVerifier;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user or a group of users.
+ *
+ * @param dailyModelCost what the user may spend in a UTC day, or null for no limit
+ * @param settings what each of the user's sessions starts with
+ */
+public record RoleEntry(
+    String name,
+    boolean login,
+    boolean superuser,
+    @Nullable ScramVerifier password,
+    Set<String> memberOf,
+    @Nullable Double dailyModelCost,
+    Settings settings) {
+  public static RoleEntry named(String name) {
+    return new RoleEntry(name, false, false, null, Set.of(), null, Settings.DEFAULT);
+  }
+
+  public RoleEntry withAttributes(
+      boolean newLogin, boolean newSuperuser, @Nullable ScramVerifier newPassword) {
+    return new RoleEntry(
+        name, newLogin, newSuperuser, newPassword, memberOf, dailyModelCost, settings);
+  }
+
+  public RoleEntry withMemberOf(Set<String> roles) {
+    return new RoleEntry(
+        name, login, superuser, password, new TreeSet<>(roles), dailyModelCost, settings);
+  }
+
+  public RoleEntry withDailyModelCost(@Nullable Double limit) {
+    return new RoleEntry(name, login, superuser, password, memberOf, limit, settings);
+  }
+
+  public RoleEntry withSettings(Settings changed) {
+    return new RoleEntry(name, login, superuser, password, memberOf, dailyModelCost, changed);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a transaction has staged, and what must happen once that commits. For one thread. */
+public final class Work implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Work.class);
+
+  /** A point to roll back to. */
+  public record Mark(Transaction.Savepoint savepoint, boolean changed, int followUps) {}
+
+  private final Transaction staged;
+  private final List<LongConsumer> followUps = new ArrayList<>();
+  private boolean changed;
+
+  public Work(Transaction staged) {
+    this.staged = staged;
+  }
+
+  /** The catalog with this transaction's own changes. */
+  public Draft catalog() {
+    return new Draft(staged.catalog());
+  }
+
+  public long catalogVersion() {
+    return staged.catalog().version();
+  }
+
+  /** Makes every commit acknowledged so far visible. */
+  public void refresh() {
+    staged.refresh();
+  }
+
+  public Table table(RelationEntry relation) {
+    return staged
+        .table(relation.tableName())
+        .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
+  }
+
+  /** The way to stage changes to tables. */
+  public Transaction changeTables() {
+    changed = true;
+    return staged;
+  }
+
+  public void change(Edit edit) {
+    changeTables().update(edit::changeOf);
+  }
+
+  public boolean hasChanges() {
+    return changed;
+  }
+
+  /** The action gets the version of the catalog that holds the commit. */
+  public void afterCommit(LongConsumer action) {
+    followUps.add(action);
+  }
+
+  public Mark mark() {
+    return new Mark(staged.savepoint(), changed, followUps.size());
+  }
+
+  public void rollbackTo(Mark mark) {
+    staged.rollbackTo(mark.savepoint());
+    changed = mark.changed();
+    followUps.subList(mark.followUps(), followUps.size()).clear();
+  }
+
+  /**
+   * Commits everything in one catalog entry. Once that has happened nothing is thrown, since a
+   * client takes an error to mean that nothing changed.
+   *
+   * @param last runs on the newest catalog just before the entry is written, and throws to refuse
+   * @return warnings about the follow-ups that failed
+   */
+  public List<Notice> commit(Edit last) {
+    if (!changed) {
+      return List.of();
+    }
+    // A step also runs when it is staged, on a snapshot that may be older than what it checks.
+    var committing = new AtomicBoolean();
+    staged.update(latest -> committing.get() ? last.changeOf(latest) : Change.NONE);
+    committing.set(true);
+    long version = staged.commit().version();
+    List<Notice> warnings = new ArrayList<>();
+    for (LongConsumer followUp : followUps) {
+      try {
+        followUp.accept(version);
+      } catch (RuntimeException e) {
+        LOG.warn("A step after the commit of catalog version {} failed", version, e);
+        warnings.add(
+            Notice.warning(
+                SqlState.WARNING, "committed, but " + SqlException.from(e).getMessage()));
+      }
+    }
+    return warnings;
+  }
+
+  @Override
+  public void close() {
+    staged.close();
+  }
+}

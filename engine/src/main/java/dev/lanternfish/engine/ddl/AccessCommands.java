@@ -1,0 +1,263 @@
+package dev.lanternfish.engine.ddl;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Options;
+import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.ScramVerifier;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.AccessStatement.AlterRole;
+import dev.lanternfish.sql.statement.AccessStatement.AlterRoleSetting;
+import dev.lanternfish.sql.statement.AccessStatement.CreateRole;
+import dev.lanternfish.sql.statement.AccessStatement.DropRoles;
+import dev.lanternfish.sql.statement.AccessStatement.Grant;
+import dev.lanternfish.sql.statement.AccessStatement.GrantRoles;
+import dev.lanternfish.sql.statement.AccessStatement.Revoke;
+import dev.lanternfish.sql.statement.AccessStatement.RevokeRoles;
+import dev.lanternfish.sql.statement.AccessStatement.Securable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Defines users and roles, and grants privileges. */
+public final class AccessCommands {
+  private static final String DAILY_MODEL_COST = "daily_model_cost";
+
+  private final Scope scope;
+
+  public AccessCommands(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Returns the command's tag. */
+  public String run(AccessStatement statement) {
+    return switch (statement) {
+      case CreateRole create -> create(create);
+      case AlterRole alter -> alter(alter);
+      case AlterRoleSetting alter -> alterSetting(alter);
+      case DropRoles drop -> drop(drop);
+      case Grant grant -> {
+        changeAccess(
+            grant.on(), grant.grantees(), (on, role) -> on.grant(role, grant.privileges()));
+        yield "GRANT";
+      }
+      case Revoke revoke -> {
+        changeAccess(
+            revoke.on(), revoke.grantees(), (on, role) -> on.revoke(role, revoke.privileges()));
+        yield "REVOKE";
+      }
+      case GrantRoles grant -> {
+        changeMembers(grant.roles(), grant.members(), Sets::union);
+        yield "GRANT ROLE";
+      }
+      case RevokeRoles revoke -> {
+        changeMembers(revoke.roles(), revoke.members(), Sets::difference);
+        yield "REVOKE ROLE";
+      }
+    };
+  }
+
+  private String create(CreateRole create) {
+    scope.principal().requireAdministrator("create roles");
+    if (create.name().equals(Access.PUBLIC) || create.name().startsWith("pg_")) {
+      throw new SqlException(
+          SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
+    }
+    RoleEntry role = withAttributes(RoleEntry.named(create.name()), create.attributes());
+    scope.change(catalog -> catalog.create(Keyspace.ROLES, role.name(), role));
+    return "CREATE ROLE";
+  }
+
+  private String alter(AlterRole alter) {
+    if (!isSelf(alter.name()) || !alter.attributes().keySet().equals(Set.of("password"))) {
+      scope.principal().requireAdministrator("alter a role, other than their own password");
+    }
+    scope.change(
+        catalog -> {
+          catalog.update(
+              Keyspace.ROLES, alter.name(), role -> withAttributes(role, alter.attributes()));
+          requireAnAdministrator(catalog);
+        });
+    return "ALTER ROLE";
+  }
+
+  private static RoleEntry withAttributes(RoleEntry role, Map<String, String> attributes) {
+    var given = new Options("role", attributes);
+    boolean login = given.optional("login", Boolean::valueOf).orElse(role.login());
+    boolean superuser = given.optional("superuser", Boolean::valueOf).orElse(role.superuser());
+    ScramVerifier password =
+        given
+            .optional("password", ScramVerifier::parse)
+            .orElse(Optional.ofNullable(role.password()))
+            .orElse(null);
+    given.rejectUnknown();
+    return role.withAttributes(login, superuser, password);
+  }
+
+  private String alterSetting(AlterRoleSetting alter) {
+    String value = alter.value();
+    UnaryOperator<RoleEntry> update;
+    if (alter.setting().equals(DAILY_MODEL_COST)) {
+      scope.principal().requireAdministrator("set spending limits");
+      Double limit =
+          new Options("role", value == null ? Map.of() : Map.of(DAILY_MODEL_COST, value))
+              .optional(DAILY_MODEL_COST, Quantities::amount)
+              .orElse(null);
+      update = role -> role.withDailyModelCost(limit);
+    } else {
+      if (!isSelf(alter.name())) {
+        scope.principal().requireAdministrator("alter other roles");
+      }
+      Setting setting = Setting.named(alter.setting());
+      String parsed = value == null ? Settings.DEFAULT.get(setting) : setting.parse(value);
+      update = role -> role.withSettings(role.settings().with(setting, parsed));
+    }
+    scope.change(catalog -> catalog.update(Keyspace.ROLES, alter.name(), update));
+    return "ALTER ROLE";
+  }
+
+  private String drop(DropRoles drop) {
+    scope.principal().requireAdministrator("drop roles");
+    for (String name : drop.names()) {
+      if (isSelf(name)) {
+        throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+      }
+      if (!scope.skipsMissing(drop.ifExists(), Keyspace.ROLES, name)) {
+        scope.change(catalog -> dropRole(catalog, name));
+      }
+    }
+    return "DROP ROLE";
+  }
+
+  private static void dropRole(Draft catalog, String name) {
+    catalog.remove(Keyspace.ROLES, name);
+    requireAnAdministrator(catalog);
+    requireUnused(catalog, name, Keyspace.SCHEMAS, SchemaEntry::access, SchemaEntry::name);
+    requireUnused(catalog, name, Keyspace.RELATIONS, RelationEntry::access, RelationEntry::name);
+    requireUnused(catalog, name, Keyspace.MODELS, ModelEntry::access, ModelEntry::name);
+    for (RoleEntry member : catalog.list(Keyspace.ROLES)) {
+      if (member.memberOf().contains(name)) {
+        catalog.put(
+            Keyspace.ROLES,
+            member.name(),
+            member.withMemberOf(Sets.difference(member.memberOf(), Set.of(name))));
+      }
+    }
+  }
+
+  private static <T> void requireUnused(
+      Draft catalog,
+      String role,
+      Keyspace<T> space,
+      Function<T, Access> access,
+      Function<T, String> name) {
+    for (T entry : catalog.list(space)) {
+      if (access.apply(entry).mentions(role)) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "role \"%s\" cannot be dropped because it owns or has privileges on %s %s"
+                .formatted(role, space.noun(), name.apply(entry)));
+      }
+    }
+  }
+
+  private static void requireAnAdministrator(Draft catalog) {
+    if (catalog.list(Keyspace.ROLES).stream()
+        .noneMatch(role -> role.superuser() && role.login() && role.password() != null)) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE, "at least one administrator must be able to log in");
+    }
+  }
+
+  private void changeMembers(
+      List<String> roles,
+      List<String> members,
+      BiFunction<Set<String>, Set<String>, Set<String>> combine) {
+    scope.principal().requireAdministrator("grant and revoke roles");
+    scope.change(
+        catalog -> {
+          roles.forEach(role -> catalog.require(Keyspace.ROLES, role));
+          for (String member : members) {
+            catalog.update(
+                Keyspace.ROLES,
+                member,
+                old -> old.withMemberOf(combine.apply(old.memberOf(), Set.copyOf(roles))));
+          }
+        });
+  }
+
+  private void changeAccess(
+      Securable on, List<String> grantees, BiFunction<Access, String, Access> change) {
+    Principal principal = scope.principal();
+    for (String grantee : grantees) {
+      if (!grantee.equals(Access.PUBLIC)) {
+        scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
+      }
+      AccessUpdate update =
+          (access, kind, name) -> {
+            principal.requireOwner(access, kind, name);
+            return change.apply(access, grantee);
+          };
+      switch (on) {
+        case Securable.Tables tables ->
+            tables.names().forEach(name -> changeRelation(scope.names().require(name), update));
+        case Securable.AllTablesInSchemas all ->
+            all.schemas().stream()
+                .map(schema -> scope.catalog().require(Keyspace.SCHEMAS, schema))
+                .flatMap(schema -> scope.catalog().list(Keyspace.RELATIONS, schema.name()).stream())
+                .toList()
+                .forEach(relation -> changeRelation(relation, update));
+        case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
+        case Securable.Schemas schemas ->
+            schemas.names().forEach(name -> changeSchema(name, update));
+      }
+    }
+  }
+
+  private void changeRelation(RelationEntry relation, AccessUpdate update) {
+    scope.changeRelation(
+        relation, old -> old.withAccess(update.apply(old.access(), old.kind(), old.name())));
+  }
+
+  private void changeModel(String name, AccessUpdate update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                Keyspace.MODELS,
+                name,
+                old -> old.withAccess(update.apply(old.access(), "model", name))));
+  }
+
+  private void changeSchema(String name, AccessUpdate update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                Keyspace.SCHEMAS,
+                name,
+                old -> new SchemaEntry(name, update.apply(old.access(), "schema", name))));
+  }
+
+  private boolean isSelf(String role) {
+    return role.equals(scope.user());
+  }
+
+  private interface AccessUpdate {
+    Access apply(Access access, String kind, String name);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.lanternfish.engine.ddl;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Maps;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.engine.settings.Options;
+import dev.lanternfish.engine.settings.Quantities;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Turns the options of CREATE GATEWAY into a gateway, and back. */
+public final class GatewayOptions {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(120);
+  private static final long MAX_RATE = 1_000_000_000_000L;
+  private static final Map<String, Gateway.Http> HTTP_VERSIONS =
+      Map.of("auto", Gateway.Http.AUTO, "1.1", Gateway.Http.HTTP_1_1, "2", Gateway.Http.HTTP_2);
+
+  private GatewayOptions() {}
+
+  static Gateway parse(String name, Map<String, String> options) {
+    var given = new Options("gateway", options);
+    var gateway =
+        new Gateway(
+            name,
+            given.required("url", GatewayOptions::url),
+            new Quota(
+                limit(given, "requests_per_second"),
+                limit(given, "requests_per_minute"),
+                limit(given, "tokens_per_minute"),
+                limit(given, "max_in_flight")),
+            given.optional("api_key_env", GatewayOptions::variableName).orElse(null),
+            given.optional("timeout", GatewayOptions::timeout).orElse(DEFAULT_TIMEOUT),
+            given
+                .optional(
+                    "http",
+                    value -> HTTP_VERSIONS.get(Quantities.choice(value, "auto", "1.1", "2")))
+                .orElse(Gateway.Http.AUTO));
+    given.rejectUnknown();
+    return gateway;
+  }
+
+  static Map<String, String> of(Gateway gateway) {
+    Map<String, String> options = new LinkedHashMap<>();
+    options.put("url", gateway.url().toString());
+    Quota quota = gateway.quota();
+    putLimit(options, "requests_per_second", quota.requestsPerSecond());
+    putLimit(options, "requests_per_minute", quota.requestsPerMinute());
+    putLimit(options, "tokens_per_minute", quota.tokensPerMinute());
+    putLimit(options, "max_in_flight", quota.maxInFlight());
+    if (gateway.apiKeyEnv() != null) {
+      options.put("api_key_env", gateway.apiKeyEnv());
+    }
+    options.put("timeout", Quantities.print(gateway.timeout()));
+    Maps.filterValues(HTTP_VERSIONS, gateway.http()::equals)
+        .forEach((version, _) -> options.put("http", version));
+    return options;
+  }
+
+  private static long limit(Options given, String name) {
+    return given.optional(name, value -> Quantities.integer(value, 1, MAX_RATE)).orElse(Quota.NONE);
+  }
+
+  private static void putLimit(Map<String, String> options, String name, long limit) {
+    if (limit != Quota.NONE) {
+      options.put(name, Long.toString(limit));
+    }
+  }
+
+  private static URI url(String value) {
+    String expected = "expected a URL such as https://host/v1";
+    try {
+      var url = new URI(value);
+      checkArgument(url.getHost() != null && url.getPort() <= 65_535, expected);
+      checkArgument("http".equals(url.getScheme()) || "https".equals(url.getScheme()), expected);
+      checkArgument(url.getUserInfo() == null, "a URL may hold no key: use api_key_env");
+      return url;
+    } catch (URISyntaxException _) {
+      throw new IllegalArgumentException(expected);
+    }
+  }
+
+  private static String variableName(String value) {
+    checkArgument(
+        value.matches("[A-Za-z_]\\w*"), "expected the name of an environment variable, not a key");
+    return value;
+  }
+
+  private static Duration timeout(String value) {
+    Duration timeout = Quantities.duration(value, ChronoUnit.SECONDS);
+    checkArgument(timeout.isPositive(), "expected more than 0");
+    return timeout;
+  }
+}

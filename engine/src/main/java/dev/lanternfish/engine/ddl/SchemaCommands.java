@@ -1,0 +1,101 @@
+package dev.lanternfish.engine.ddl;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+
+/** Runs the statements that define schemas, and passes on those about tables and views. */
+public final class SchemaCommands {
+  private final Scope scope;
+
+  public SchemaCommands(Scope scope) {
+    this.scope = scope;
+  }
+
+  /** Returns the command's tag. */
+  public String run(SchemaStatement statement) {
+    var relations = new RelationCommands(scope);
+    return switch (statement) {
+      case SchemaStatement.CreateTable create ->
+          done("CREATE TABLE", () -> relations.createTable(create));
+      case SchemaStatement.CreateView create ->
+          done("CREATE VIEW", () -> relations.createView(create));
+      case SchemaStatement.DropRelations drop ->
+          done("DROP " + drop.kind(), () -> relations.drop(drop));
+      case SchemaStatement.AlterRelation alter -> done("ALTER " + alter.kind(), () -> alter(alter));
+      case SchemaStatement.Truncate truncate ->
+          done("TRUNCATE TABLE", () -> relations.truncate(truncate));
+      case SchemaStatement.Comment comment -> done("COMMENT", () -> relations.comment(comment));
+      case SchemaStatement.Compact compact ->
+          done(
+              "VACUUM",
+              () ->
+                  new TableRewrites(scope)
+                      .compact(relations.owned(compact.name(), false).orElseThrow()));
+      case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
+      case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
+    };
+  }
+
+  private static String done(String tag, Runnable command) {
+    command.run();
+    return tag;
+  }
+
+  private void alter(SchemaStatement.AlterRelation alter) {
+    new RelationCommands(scope)
+        .owned(alter.name(), alter.ifExists())
+        .ifPresent(
+            relation -> {
+              // As in PostgreSQL, ALTER TABLE may name a view too.
+              if (alter.kind() == RelationKind.VIEW) {
+                RelationCommands.requireKind(relation, RelationKind.VIEW);
+              }
+              alter.alterations().forEach(new TableAlterations(scope, relation)::apply);
+            });
+  }
+
+  private void createSchema(SchemaStatement.CreateSchema create) {
+    String name = create.name();
+    if (scope.skipsExisting(create.ifNotExists(), Keyspace.SCHEMAS, name)) {
+      return;
+    }
+    if (!name.equals(scope.user())) {
+      scope.principal().requireAdministrator("create a schema that is not named after them");
+    }
+    if (name.startsWith("pg_") || BuiltInTables.isSchema(name)) {
+      throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"");
+    }
+    var schema = new SchemaEntry(name, Access.ownedBy(scope.user()));
+    scope.change(catalog -> catalog.create(Keyspace.SCHEMAS, name, schema));
+  }
+
+  private void dropSchemas(SchemaStatement.DropSchemas drop) {
+    for (String name : drop.names()) {
+      if (scope.skipsMissing(drop.ifExists(), Keyspace.SCHEMAS, name)) {
+        continue;
+      }
+      scope
+          .principal()
+          .requireOwner(scope.catalog().require(Keyspace.SCHEMAS, name).access(), "schema", name);
+      if (drop.cascade()) {
+        RelationCommands.dropContents(scope.transaction(), name);
+      }
+      scope.change(
+          catalog -> {
+            if (!catalog.list(Keyspace.RELATIONS, name).isEmpty()) {
+              throw new SqlException(
+                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                  "cannot drop schema " + name + " because other objects depend on it");
+            }
+            catalog.remove(Keyspace.SCHEMAS, name);
+          });
+    }
+  }
+}

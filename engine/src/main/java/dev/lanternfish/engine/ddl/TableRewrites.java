@@ -1,0 +1,85 @@
+package dev.lanternfish.engine.ddl;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.WrittenFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The parts of table maintenance that read a table's rows. */
+final class TableRewrites {
+  private final Scope scope;
+  private final Queries queries;
+
+  TableRewrites(Scope scope) {
+    this.scope = scope;
+    this.queries = new Queries(scope);
+  }
+
+  /** Writes all rows anew in a changed table's columns, with their casts, defaults and checks. */
+  void rewriteAll(Table before, Table after) {
+    replace(after, before.files(), load(before, after));
+  }
+
+  void requireNoNulls(RelationEntry relation, String column) {
+    ScanSource source = scope.transaction().table(relation).source();
+    int position = source.columns().stream().map(Column::name).toList().indexOf(column);
+    var value = new Variable(column, source.columns().get(position).type());
+    var isNull = new Term.Special(Expr.Form.IS_NULL, List.of(value), SqlType.BOOLEAN);
+    Rel nulls = new Rel.Filter(new Rel.Scan(source, List.of(value), List.of(position)), isNull);
+    if (!queries.collect(new Query(new Rel.Limit(nulls, 0, 1), List.of(value))).isEmpty()) {
+      throw new SqlException(
+          SqlState.NOT_NULL_VIOLATION,
+          "column \"%s\" of relation \"%s\" contains null values"
+              .formatted(column, relation.name()));
+    }
+  }
+
+  /** Merges a table's small files. */
+  void compact(RelationEntry relation) {
+    Table table = scope.transaction().table(relation);
+    List<String> files = table.smallFiles();
+    List<Variable> columns =
+        table.columns().stream().map(column -> new Variable(column.name(), column.type())).toList();
+    var file = new Variable("file", SqlType.TEXT);
+    List<Integer> positions =
+        IntStream.concat(IntStream.range(0, columns.size()), IntStream.of(Scan.FILE_PATH))
+            .boxed()
+            .toList();
+    var scan =
+        new Rel.Scan(
+            table.source(), Stream.concat(columns.stream(), Stream.of(file)).toList(), positions);
+    List<Term> candidates = new ArrayList<>(List.of(file));
+    files.forEach(name -> candidates.add(new Term.Literal(SqlType.TEXT, name)));
+    var small = new Rel.Filter(scan, new Term.Special(Expr.Form.IN, candidates, SqlType.BOOLEAN));
+    replace(table, files, new Query(small, List.copyOf(columns)));
+  }
+
+  private Query load(Table before, Table after) {
+    return queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
+  }
+
+  private void replace(Table table, List<String> files, Query rows) {
+    if (!files.isEmpty()) {
+      List<WrittenFile> written = queries.write(rows, table, Map.of());
+      scope.transaction().changeTables().replace(table.name(), files, written);
+    }
+  }
+}

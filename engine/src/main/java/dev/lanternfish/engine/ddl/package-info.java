@@ -1,0 +1,2 @@
+/** Statements that define tables, views, schemas, gateways, models and users. */
+package dev.lanternfish.engine.ddl;

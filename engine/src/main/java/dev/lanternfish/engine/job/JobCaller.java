@@ -1,0 +1,66 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for the session that submitted a job. */
+record JobCaller(Catalog catalog, String user, JobDefinition job, Work work, BooleanSupplier fresh)
+    implements Caller {
+  @Override
+  public int processId() {
+    return job.processId();
+  }
+
+  @Override
+  public Settings settings() {
+    return job.settings();
+  }
+
+  @Override
+  public void set(Setting setting, @Nullable String value, boolean local) {
+    throw SqlException.unsupported("changing a setting in a job");
+  }
+
+  @Override
+  public Instant now() {
+    return job.now();
+  }
+
+  @Override
+  public Draft definitions() {
+    return new Draft(catalog.cached());
+  }
+
+  @Override
+  public Map<String, ScanSource> pinnedFiles() {
+    return job.files();
+  }
+
+  @Override
+  public boolean isFresh() {
+    return fresh.getAsBoolean();
+  }
+
+  @Override
+  public void commitBefore(String action) {
+    throw new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the job's definitions changed while it started");
+  }
+
+  /** A job has no client. Its count of NULLs is given by WAIT FOR JOB. */
+  @Override
+  public void notice(Notice notice) {}
+}

@@ -1,0 +1,85 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.activity.Failure;
+import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.net.Peer;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a job stands. Only a run that holds the current epoch may commit or fail it.
+ *
+ * @param queryId the same for all its runs
+ * @param epoch grows at each cancel, resumption and takeover
+ * @param holder the coordinator that runs it, or last did
+ * @param progress as last saved
+ */
+public record JobEntry(
+    String name,
+    String queryId,
+    String user,
+    Instant submitted,
+    State state,
+    long epoch,
+    Peer holder,
+    Progress progress,
+    @Nullable Failure failure,
+    @Nullable Instant ended) {
+  static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
+
+  public enum State {
+    RUNNING,
+    COMMITTED,
+    FAILED,
+    CANCELLED
+  }
+
+  boolean isRunning() {
+    return state == State.RUNNING;
+  }
+
+  /** Whether a run that started from {@code started} still has the job. */
+  boolean isHeldBy(JobEntry started) {
+    return isRunning() && queryId.equals(started.queryId) && epoch == started.epoch;
+  }
+
+  JobEntry runningOn(Peer coordinator) {
+    return new JobEntry(
+        name,
+        queryId,
+        user,
+        submitted,
+        State.RUNNING,
+        epoch + 1,
+        coordinator,
+        progress,
+        null,
+        null);
+  }
+
+  JobEntry committed() {
+    return ended(State.COMMITTED, null);
+  }
+
+  JobEntry stoppedBy(SqlException error) {
+    return ended(
+        error.state() == SqlState.QUERY_CANCELED ? State.CANCELLED : State.FAILED,
+        Failure.of(error));
+  }
+
+  /** Spending only grows, so figures that are behind those saved are ignored. */
+  JobEntry withProgress(Progress latest) {
+    return latest.calls().calls() < progress.calls().calls()
+        ? this
+        : new JobEntry(
+            name, queryId, user, submitted, state, epoch, holder, latest, failure, ended);
+  }
+
+  private JobEntry ended(State outcome, @Nullable Failure error) {
+    return new JobEntry(
+        name, queryId, user, submitted, outcome, epoch + 1, holder, progress, error, Instant.now());
+  }
+}

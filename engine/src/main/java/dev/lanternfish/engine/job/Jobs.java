@@ -1,0 +1,250 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this coordinator's runs in step with the catalog: it runs exactly the jobs that name it as
+ * their holder. The keeper also takes over the jobs whose holders no longer claim them.
+ */
+public final class Jobs {
+  /** How often {@link #reconcile} and {@link #watchHolders} must be called. */
+  public static final Duration INTERVAL = Duration.ofMillis(300);
+
+  /** A holder that has not read the catalog for this long may have missed a cancel, and pauses. */
+  private static final Duration FRESHNESS = Duration.ofMillis(2500);
+
+  private static final Duration TAKEOVER = Duration.ofSeconds(5);
+  private static final Duration TAKEOVER_OF_DEAD = Duration.ofSeconds(1);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(2);
+  private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
+  private static final Method<Boolean, Claim[]> CLAIMS =
+      new Method<>("jobs.claims", Boolean.class, Claim[].class, Coordinators.TIMEOUT);
+  private static final Method<String, Boolean> CHANGED =
+      new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
+
+  /** A holder's word that it runs a job, with the job's latest figures. */
+  record Claim(JobEntry job) {}
+
+  /** When a job that another coordinator holds was first seen, or last claimed. */
+  private record Sighting(JobEntry job, long nanos) {}
+
+  private final Services services;
+  private final Map<String, JobRun> runs = new ConcurrentHashMap<>();
+  private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
+  private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
+  private long listedVersion = -1;
+  private List<JobEntry> running = List.of();
+  private boolean closed;
+
+  public Jobs(Services services) {
+    this.services = services;
+    services.coordinators().answer(CLAIMS, _ -> claims());
+    services.coordinators().answer(CHANGED, this::applyChange);
+  }
+
+  /** Reads the catalog, stops the runs that lost their jobs, and starts those that are missing. */
+  public void reconcile() {
+    long asked = System.nanoTime();
+    services.catalog().snapshot();
+    synchronized (this) {
+      List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
+      for (JobRun run : runs.values()) {
+        if (held.stream().noneMatch(job -> job.isHeldBy(run.job()))) {
+          run.stop(JobRun.superseded());
+          if (!run.isAlive()) {
+            runs.remove(run.job().name());
+          }
+        }
+      }
+      confirmedNanos = asked;
+      if (!closed) {
+        held.forEach(this::ensureRunning);
+      }
+    }
+  }
+
+  /** Asks other holders about their jobs. On the keeper, takes over those long unclaimed. */
+  public void watchHolders() {
+    Coordinators coordinators = services.coordinators();
+    List<JobEntry> others = runningJobs().stream().filter(job -> !isOurs(job)).toList();
+    sightings.values().removeIf(seen -> others.stream().noneMatch(job -> job.isHeldBy(seen.job())));
+    others.stream()
+        .map(JobEntry::holder)
+        .distinct()
+        .forEach(
+            peer ->
+                coordinators
+                    .ask(peer, CLAIMS, true)
+                    .thenAccept(claims -> claims.ifPresent(this::heard)));
+    for (JobEntry job : others) {
+      Sighting seen =
+          sightings.computeIfAbsent(job.name(), _ -> new Sighting(job, System.nanoTime()));
+      Duration patience = coordinators.peers().contains(job.holder()) ? TAKEOVER : TAKEOVER_OF_DEAD;
+      // Only the keeper, or two coordinators that cannot reach each other would take turns forever.
+      if (coordinators.isKeeper() && System.nanoTime() - seen.nanos() > patience.toNanos()) {
+        takeOver(seen.job());
+      }
+    }
+  }
+
+  /** Saves the figures of the running jobs, for the coordinator that may have to take them over. */
+  public void saveProgress() {
+    List<JobRun> alive = runs.values().stream().filter(JobRun::isAlive).toList();
+    if (!alive.isEmpty()) {
+      Edit save = catalog -> alive.forEach(run -> run.saveProgress(catalog));
+      services.catalog().commit(save::changeOf);
+    }
+  }
+
+  /** Stops this coordinator's runs, and leaves their jobs to be taken over. */
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    var reason = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is stopping");
+    runs.values().forEach(run -> run.stop(reason));
+    runs.values().forEach(run -> run.awaitEnd(STOP_WAIT));
+  }
+
+  /** The jobs that the user may see, with their holders' latest figures. */
+  public static List<JobEntry> list(Scope scope) {
+    Map<String, Progress> live = new HashMap<>();
+    scope.services().coordinators().askAll(CLAIMS, true).stream()
+        .flatMap(Arrays::stream)
+        .forEach(claim -> live.put(claim.job().queryId(), claim.job().progress()));
+    Principal viewer = scope.principal();
+    return new Draft(scope.services().catalog().snapshot())
+        .list(JobEntry.KEYSPACE).stream()
+            .filter(job -> viewer.oversees(job.user()))
+            .map(
+                job ->
+                    job.isRunning()
+                        ? job.withProgress(live.getOrDefault(job.queryId(), job.progress()))
+                        : job)
+            .toList();
+  }
+
+  public static String sql(Scope scope, JobEntry job) {
+    return new Draft(scope.services().catalog().cached())
+        .get(JobDefinition.KEYSPACE, job.name())
+        .map(JobDefinition::sql)
+        .orElse("");
+  }
+
+  /** The latest figures that this coordinator has heard. */
+  Progress progress(JobEntry job) {
+    JobRun run = runs.get(job.name());
+    Sighting seen = sightings.get(job.name());
+    if (run != null && job.isHeldBy(run.job())) {
+      return run.progress();
+    }
+    return seen == null ? job.progress() : seen.job().progress();
+  }
+
+  /**
+   * Has a job's holder act on a committed change now. If it does not answer in time, its hold is no
+   * longer fresh and its leases have run out, so it has stopped spending either way.
+   */
+  void announce(JobEntry job) {
+    services.coordinators().ask(job.holder(), CHANGED, job.name()).join();
+  }
+
+  private boolean applyChange(String name) {
+    JobRun before = runs.get(name);
+    reconcile();
+    if (before != null && runningJobs().stream().noneMatch(job -> job.isHeldBy(before.job()))) {
+      before.awaitEnd(STOP_WAIT);
+    }
+    return true;
+  }
+
+  /** A new run waits for the last one to end, since they share a statement id. */
+  private void ensureRunning(JobEntry job) {
+    JobRun last = runs.get(job.name());
+    if (last != null && last.isAlive()) {
+      return;
+    }
+    var catalog = new Draft(services.catalog().cached());
+    // The last run may have ended the job since it was listed.
+    if (catalog.get(JobEntry.KEYSPACE, job.name()).filter(now -> now.isHeldBy(job)).isPresent()) {
+      boolean retry = last != null && job.isHeldBy(last.job());
+      runs.put(
+          job.name(),
+          new JobRun(
+              services,
+              last != null && retry ? job.withProgress(last.progress()) : job,
+              catalog.require(JobDefinition.KEYSPACE, job.name()),
+              last != null && retry ? last.attempt() + 1 : 1,
+              this::isFresh));
+    }
+  }
+
+  private void takeOver(JobEntry seen) {
+    LOG.info("Taking over job {} ({}) from {}", seen.name(), seen.queryId(), seen.holder());
+    Peer self = services.coordinators().self();
+    Edit take =
+        catalog ->
+            catalog
+                .get(JobEntry.KEYSPACE, seen.name())
+                .filter(now -> now.isHeldBy(seen))
+                .map(now -> now.withProgress(seen.progress()).runningOn(self))
+                .ifPresent(taken -> catalog.put(JobEntry.KEYSPACE, taken.name(), taken));
+    services.catalog().commit(take::changeOf);
+    reconcile();
+  }
+
+  private void heard(Claim[] claims) {
+    for (Claim claim : claims) {
+      sightings.computeIfPresent(
+          claim.job().name(),
+          (_, seen) ->
+              claim.job().isHeldBy(seen.job())
+                  ? new Sighting(claim.job(), System.nanoTime())
+                  : seen);
+    }
+  }
+
+  private Claim[] claims() {
+    return runs.values().stream()
+        .filter(run -> isFresh() && run.isAlive())
+        .map(run -> new Claim(run.job().withProgress(run.progress())))
+        .toArray(Claim[]::new);
+  }
+
+  private boolean isFresh() {
+    return System.nanoTime() - confirmedNanos < FRESHNESS.toNanos();
+  }
+
+  private boolean isOurs(JobEntry job) {
+    return job.holder().equals(services.coordinators().self());
+  }
+
+  synchronized List<JobEntry> runningJobs() {
+    CatalogSnapshot latest = services.catalog().cached();
+    if (latest.version() != listedVersion) {
+      running =
+          new Draft(latest).list(JobEntry.KEYSPACE).stream().filter(JobEntry::isRunning).toList();
+      listedVersion = latest.version();
+    }
+    return running;
+  }
+}

@@ -1,0 +1,2 @@
+/** Background statements that outlive their client and their coordinator. */
+package dev.lanternfish.engine.job;

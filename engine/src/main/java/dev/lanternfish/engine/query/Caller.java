@@ -1,0 +1,46 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.plan.ScanSource;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The session or job on whose behalf a statement runs. */
+public interface Caller {
+  String user();
+
+  /** Names the caller's temporary schema too. */
+  int processId();
+
+  Settings settings();
+
+  /** Changes a setting, to its initial value if {@code value} is null. */
+  void set(Setting setting, @Nullable String value, boolean local);
+
+  /** The value of {@code now()}. */
+  Instant now();
+
+  Work work();
+
+  /** Where roles and models are read: a job takes today's, whatever snapshot its tables have. */
+  Draft definitions();
+
+  /** The files found for each call of a {@code read_} function, which a job keeps. */
+  Map<String, ScanSource> pinnedFiles();
+
+  /** Whether the caller still has the right to spend. Must not block. */
+  boolean isFresh();
+
+  /**
+   * Commits what an implicit transaction has staged so far, for an action that other nodes can only
+   * take on committed state. Inside BEGIN it fails if anything is staged.
+   */
+  void commitBefore(String action);
+
+  void notice(Notice notice);
+}

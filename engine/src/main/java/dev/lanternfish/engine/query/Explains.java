@@ -1,0 +1,41 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** EXPLAIN, and EXPLAIN ANALYZE. */
+public final class Explains {
+  public static final List<Column> COLUMNS = List.of(new Column("QUERY PLAN", SqlType.TEXT));
+
+  private Explains() {}
+
+  public static Result.Rows run(Scope scope, UtilityStatement.Explain explain) {
+    List<String> lines =
+        explain.analyze()
+            ? analyze(scope, explain.statement())
+            : new Writes(scope)
+                .explain(new Queries(scope).binder().bind(explain.statement(), scope.parameters()));
+    return Result.Rows.of(COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
+  }
+
+  private static List<String> analyze(Scope scope, DataStatement statement) {
+    long start = System.nanoTime();
+    long rows;
+    if (statement instanceof DataStatement.Query query) {
+      rows = new Queries(scope).select(query, Long.MAX_VALUE).stream().discard();
+    } else {
+      new Writes(scope).run(statement);
+      rows = scope.activity().rows();
+    }
+    List<String> lines = new ArrayList<>(scope.activity().analyzedPlan());
+    lines.add("Rows: " + rows);
+    lines.add(
+        String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - start) / 1e6));
+    return lines;
+  }
+}

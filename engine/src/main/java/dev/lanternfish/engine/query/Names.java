@@ -1,0 +1,135 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds relations by a statement's search path, and decides where new ones go. */
+public final class Names {
+  private static final String TEMPORARY_ALIAS = "pg_temp";
+
+  private final Scope scope;
+
+  Names(Scope scope) {
+    this.scope = scope;
+  }
+
+  public String temporarySchema() {
+    return SchemaEntry.temporary(scope.caller().processId());
+  }
+
+  /** The schemas of the search path that exist and that the user may use. */
+  public List<String> searchPath() {
+    Draft catalog = scope.catalog();
+    Principal principal = scope.principal();
+    return scope.caller().settings().searchPath(scope.user()).stream()
+        .filter(
+            name ->
+                BuiltInTables.isSchema(name)
+                    || catalog
+                        .get(Keyspace.SCHEMAS, name)
+                        .filter(schema -> principal.may(Privilege.USAGE, schema.access()))
+                        .isPresent())
+        .distinct()
+        .toList();
+  }
+
+  /** Every schema in which a bare name is looked for, in order. */
+  public List<String> visibleSchemas() {
+    return Stream.concat(
+            Stream.of(temporarySchema(), BuiltInTables.PG_CATALOG), searchPath().stream())
+        .toList();
+  }
+
+  /** The full name of the table, view or built-in table that a name stands for. */
+  public Optional<QualifiedName> resolve(QualifiedName name) {
+    Draft catalog = scope.catalog();
+    List<String> schemas =
+        name.schema() == null ? visibleSchemas() : List.of(usable(name.schema()));
+    return schemas.stream()
+        .map(schema -> new QualifiedName(schema, name.name()))
+        .filter(
+            full ->
+                BuiltInTables.find(full).isPresent()
+                    || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
+        .findFirst();
+  }
+
+  /** A table or view that a user made. */
+  public Optional<RelationEntry> find(QualifiedName name) {
+    return resolve(name)
+        .map(
+            full ->
+                scope
+                    .catalog()
+                    .get(Keyspace.RELATIONS, RelationEntry.key(full))
+                    .orElseThrow(() -> builtIn(full.toString())));
+  }
+
+  public RelationEntry require(QualifiedName name) {
+    return find(name).orElseThrow(() -> Keyspace.RELATIONS.missing(name.toString()));
+  }
+
+  public RelationEntry require(QualifiedName name, Privilege privilege) {
+    RelationEntry relation = require(name);
+    scope.principal().require(privilege, relation.access(), relation.kind(), relation.name());
+    return relation;
+  }
+
+  /** The full name of a relation that is to be made, if the user may make it there. */
+  public QualifiedName forCreation(QualifiedName name, boolean temporary) {
+    String written = name.schema() == null ? null : usable(name.schema());
+    if (temporarySchema().equals(written) || (temporary && written == null)) {
+      return new QualifiedName(temporarySchema(), name.name());
+    }
+    if (temporary) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    String schema = written == null ? currentSchema().orElseThrow(Names::noSchema) : written;
+    if (BuiltInTables.isSchema(schema)) {
+      throw builtIn(schema);
+    }
+    Access access = scope.catalog().require(Keyspace.SCHEMAS, schema).access();
+    scope.principal().require(Privilege.CREATE, access, "schema", schema);
+    return new QualifiedName(schema, name.name());
+  }
+
+  public Optional<String> currentSchema() {
+    return searchPath().stream().findFirst();
+  }
+
+  private String usable(String schema) {
+    if (schema.equals(TEMPORARY_ALIAS)) {
+      return temporarySchema();
+    }
+    scope
+        .catalog()
+        .get(Keyspace.SCHEMAS, schema)
+        .ifPresent(
+            entry -> scope.principal().require(Privilege.USAGE, entry.access(), "schema", schema));
+    return schema;
+  }
+
+  private static SqlException noSchema() {
+    return new SqlException(
+        SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+  }
+
+  static SqlException builtIn(String name) {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system catalog");
+  }
+}

@@ -1,0 +1,156 @@
+package dev.lanternfish.engine.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.collect.Iterators;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.sql.Binder;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.WrittenFile;
+import io.airlift.slice.Slice;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds, plans and runs the queries of one statement. */
+public final class Queries {
+  private final Scope scope;
+
+  public Queries(Scope scope) {
+    this.scope = scope;
+  }
+
+  public Binder binder() {
+    return binder(new StatementCatalog(scope));
+  }
+
+  public Binder binder(StatementCatalog catalog) {
+    return new Binder(catalog, scope.context());
+  }
+
+  /** Binds a statement that is about to run. */
+  public BoundStatement bind(DataStatement statement) {
+    var catalog = new StatementCatalog(scope);
+    BoundStatement bound = binder(catalog).bind(statement, scope.parameters());
+    var committed = new Draft(scope.services().catalog().cached());
+    for (String gateway : catalog.gateways()) {
+      // The cluster deals out permits only for the gateways that are committed.
+      if (!committed.contains(Keyspace.GATEWAYS, gateway)) {
+        scope.caller().commitBefore("calling the new gateway \"" + gateway + "\"");
+        return binder().bind(statement, scope.parameters());
+      }
+    }
+    return bound;
+  }
+
+  /**
+   * @param rowLimit how many rows the client asks for at first, or {@code Long.MAX_VALUE}
+   */
+  public Result.Rows select(DataStatement.Query query, long rowLimit) {
+    var bound = (BoundStatement.Rows) bind(query);
+    return new Result.Rows(
+        bound.columns(), start(plan(bound.query(), null, rowLimit), Map.of()), "SELECT %d");
+  }
+
+  PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
+    return scope.services().planner().plan(query, scope.context(), target, rowLimit);
+  }
+
+  /** Runs a query to its end, and returns its rows, of which there must be few. */
+  public List<List<@Nullable Object>> collect(Query query) {
+    return collect(plan(query, null, Long.MAX_VALUE), Map.of());
+  }
+
+  private List<List<@Nullable Object>> collect(
+      PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    List<SqlType> types = plan.plan().root().root().types();
+    RowStream stream = start(plan, inputs);
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (Page page = stream.next(); page != null; page = stream.next()) {
+      rows.addAll(Values.rows(types, page));
+    }
+    return rows;
+  }
+
+  /**
+   * Writes a query's rows to files that no table holds yet.
+   *
+   * @param inputs the rows of the sources that only this statement has, by name
+   */
+  public List<WrittenFile> write(Query query, Table table, Map<String, Iterator<Page>> inputs) {
+    return collect(plan(query, table.writeTarget(), Long.MAX_VALUE), inputs).stream()
+        .map(
+            row ->
+                new WrittenFile(
+                    (Long) requireNonNull(row.get(0)), (Slice) requireNonNull(row.get(1))))
+        .toList();
+  }
+
+  private RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    Activity activity = scope.activity();
+    if (!plan.plan().callSites().isEmpty()) {
+      startSpending();
+    }
+    // Read now, since the transaction is for this thread and a cursor may outlive its snapshot.
+    Map<String, Page> builtIn = new HashMap<>();
+    plan.plan().fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .map(Scan::source)
+        .filter(
+            source ->
+                source instanceof ScanSource.Coordinator && !inputs.containsKey(source.name()))
+        .forEach(
+            source ->
+                builtIn.computeIfAbsent(source.name(), name -> BuiltInTables.read(name, scope)));
+    CoordinatorRows rows =
+        source ->
+            requireNonNullElseGet(
+                inputs.get(source.name()),
+                () -> Iterators.singletonIterator(builtIn.get(source.name())));
+    Execution execution =
+        scope.services().runner().start(plan.plan(), scope.context(), rows /*PENDING*/);
+    activity.attach(plan, execution);
+    return new RowStream() {
+      @Override
+      public @Nullable Page next() {
+        Page page = execution.nextPage();
+        if (page == null) {
+          activity.detach();
+        }
+        return page;
+      }
+
+      @Override
+      public void want(long totalRows) {
+        execution.want(totalRows);
+      }
+    };
+  }
+
+  private void startSpending() {
+    if (scope.services().usage().costLeft(scope.user()).orElse(1.0) <= 0) {
+      throw UsageLedger.limitReached(scope.user());
+    }
+    scope.services().usage().follow(scope.activity());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.lanternfish.engine.query;
+
+import io.trino.spi.Page;
+import org.jspecify.annotations.Nullable;
+
+/** A statement's pages. Ending the statement's activity stops whatever makes them. */
+@FunctionalInterface
+public interface RowStream {
+  /** Blocks for the next page, and returns null after the last. */
+  @Nullable Page next();
+
+  /** Says how many rows have been asked for so far, which paces the model calls. */
+  default void want(long totalRows) {}
+
+  /** Reads all rows, and returns their count. */
+  default long discard() {
+    long rows = 0;
+    for (Page page = next(); page != null; page = next()) {
+      rows += page.getPositionCount();
+    }
+    return rows;
+  }
+}

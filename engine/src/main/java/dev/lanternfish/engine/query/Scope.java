@@ -1,0 +1,108 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Notice;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** All that one statement works with. */
+public record Scope(
+    Services services, Caller caller, Activity activity, List<Expr.Constant> parameters) {
+  public String user() {
+    return caller.user();
+  }
+
+  public Principal principal() {
+    return Principal.of(caller.definitions(), user());
+  }
+
+  public Work transaction() {
+    return caller.work();
+  }
+
+  public Draft catalog() {
+    return transaction().catalog();
+  }
+
+  public Names names() {
+    return new Names(this);
+  }
+
+  public void change(Edit edit) {
+    transaction().change(edit);
+  }
+
+  public void changeRelation(RelationEntry relation, UnaryOperator<RelationEntry> update) {
+    change(
+        catalog ->
+            catalog.put(
+                Keyspace.RELATIONS, relation.key(), update.apply(catalog.latest(relation))));
+  }
+
+  /** Whether IF NOT EXISTS applies, in which case the client is told. */
+  public boolean skipsExisting(boolean ifNotExists, Keyspace<?> space, String name) {
+    return skips(ifNotExists && catalog().contains(space, name), () -> space.duplicate(name));
+  }
+
+  /** Whether IF EXISTS applies, in which case the client is told. */
+  public boolean skipsMissing(boolean ifExists, Keyspace<?> space, String name) {
+    return skips(ifExists && !catalog().contains(space, name), () -> space.missing(name));
+  }
+
+  /** Returns the condition, and if it holds, turns the error into a notice. */
+  public boolean skips(boolean condition, Supplier<SqlException> error) {
+    if (condition) {
+      caller.notice(Notice.of(error.get().getMessage() + ", skipping"));
+    }
+    return condition;
+  }
+
+  /** What the nodes are told about the statement, with the budgets that it has left. */
+  public StatementContext context() {
+    Settings settings = caller.settings();
+    ModelSettings models = settings.models();
+    return new StatementContext(
+        activity.id(),
+        services.coordinators().self().name(),
+        user(),
+        activity.isJob(),
+        caller.now(),
+        settings.timeZone(),
+        new ModelSettings(
+            models.errorPolicy(),
+            models.cache(),
+            models.hedging(),
+            models.subBatch(),
+            remaining(models.budget())));
+  }
+
+  private ModelSettings.Budget remaining(ModelSettings.Budget budget) {
+    CallStats spent = activity.progress().calls();
+    double cost =
+        Math.min(
+            budget.cost() - spent.cost(),
+            services.usage().costLeft(user()).orElse(Double.MAX_VALUE));
+    return new ModelSettings.Budget(
+        remaining(budget.calls(), spent.calls()),
+        remaining(budget.tokens(), spent.inputTokens() + spent.outputTokens()),
+        Math.max(0, cost));
+  }
+
+  private static long remaining(long limit, long spent) {
+    return limit == Long.MAX_VALUE ? limit : Math.max(0, limit - spent);
+  }
+}

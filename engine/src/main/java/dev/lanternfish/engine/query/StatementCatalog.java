@@ -1,0 +1,216 @@
+package dev.lanternfish.engine.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.RelationEntry.Dependency;
+import dev.lanternfish.engine.system.BuiltInTable;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.engine.system.CatalogFunctions;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.CatalogFunction;
+import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.tables.Table;
+import java.time.ZoneId;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog as the binder sees it, for a statement or for the query of a view in it. */
+public final class StatementCatalog implements CatalogView {
+  private final Scope scope;
+  private final Principal principal;
+  private final RelationEntry.@Nullable View view;
+  private final Set<String> gateways;
+  private final Set<Dependency> used = new LinkedHashSet<>();
+
+  public StatementCatalog(Scope scope) {
+    this(scope, scope.principal(), null, new HashSet<>());
+  }
+
+  private StatementCatalog(
+      Scope scope, Principal principal, RelationEntry.@Nullable View view, Set<String> gateways) {
+    this.scope = scope;
+    this.gateways = gateways;
+    this.principal = principal;
+    this.view = view;
+  }
+
+  /** The relations that have been looked up here, leaving out those inside views. */
+  public List<Dependency> dependencies() {
+    return List.copyOf(used);
+  }
+
+  /** The gateways of the models that have been looked up, here or inside views. */
+  Set<String> gateways() {
+    return gateways;
+  }
+
+  @Override
+  public Optional<Relation> relation(QualifiedName name) {
+    if (view != null) {
+      return view.dependencies().stream()
+          .filter(dependency -> dependency.written().equals(name))
+          .findFirst()
+          .map(dependency -> withColumns(relationAt(dependency.target()), dependency.columns()));
+    }
+    Optional<Relation> found = scope.names().resolve(name).map(this::relationAt);
+    found.ifPresent(
+        relation -> used.add(new Dependency(name, relation.name(), columnNames(relation))));
+    return found;
+  }
+
+  /** A table in our store, as the transaction has it now. */
+  public static Relation.Table stored(Table table) {
+    return new Relation.Table(
+        new QualifiedName(table.name().schema(), table.name().name()),
+        table.columns().stream()
+            .map(c -> new ColumnDefinition(c.name(), c.type(), c.notNull(), c.defaultSql()))
+            .toList(),
+        table.source());
+  }
+
+  /** A relation's columns. Those of an external table are as they were when it was defined. */
+  public static List<ColumnDefinition> columns(Scope scope, RelationEntry entry) {
+    return switch (entry.body()) {
+      case RelationEntry.Stored _ -> stored(scope.transaction().table(entry)).columns();
+      case RelationEntry.External external -> definitions(external.columns());
+      case RelationEntry.View definition -> definitions(definition.columns());
+    };
+  }
+
+  private Relation relationAt(QualifiedName name) {
+    Optional<BuiltInTable<?>> builtIn = BuiltInTables.find(name);
+    if (builtIn.isPresent()) {
+      return readOnly(name, builtIn.get().source());
+    }
+    RelationEntry entry = entry(name);
+    return switch (entry.body()) {
+      case RelationEntry.Stored _ -> stored(scope.transaction().table(entry));
+      case RelationEntry.External external ->
+          readOnly(name, pinnedFiles("iceberg", external.location(), Map.of()));
+      case RelationEntry.View definition ->
+          new Relation.View(
+              name, definition.columns().stream().map(Column::name).toList(), definition.sql());
+    };
+  }
+
+  private static Relation readOnly(QualifiedName name, ScanSource source) {
+    return new Relation.Table(name, definitions(source.columns()), source);
+  }
+
+  private static List<ColumnDefinition> definitions(List<Column> columns) {
+    return columns.stream().map(ColumnDefinition::of).toList();
+  }
+
+  private static List<String> columnNames(Relation relation) {
+    return switch (relation) {
+      case Relation.Table table -> table.columns().stream().map(ColumnDefinition::name).toList();
+      case Relation.View named -> named.columnNames();
+    };
+  }
+
+  /** Shows a table's first columns under the names that they had when a view was made. */
+  private static Relation withColumns(Relation relation, List<String> names) {
+    if (!(relation instanceof Relation.Table table
+        && table.source() instanceof ScanSource.Table source)) {
+      return relation;
+    }
+    List<Column> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> new Column(names.get(i), source.columns().get(i).type()))
+            .toList();
+    return readOnly(
+        table.name(), new ScanSource.Table(source.name(), columns, source.metadataLocation()));
+  }
+
+  @Override
+  public void checkPrivilege(Relation relation, Privilege privilege) {
+    if (BuiltInTables.find(relation.name()).isEmpty()) {
+      RelationEntry entry = entry(relation.name());
+      principal.require(privilege, entry.access(), entry.kind(), entry.name());
+    } else if (privilege != Privilege.SELECT) {
+      throw Names.builtIn(relation.name().toString());
+    }
+  }
+
+  @Override
+  public CatalogView insideView(Relation.View inner) {
+    RelationEntry entry = entry(inner.name());
+    return new StatementCatalog(
+        scope,
+        Principal.of(scope.catalog(), entry.access().owner()),
+        (RelationEntry.View) entry.body(),
+        gateways);
+  }
+
+  /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */
+  @Override
+  public Model model(@Nullable String name, Model.Kind kind) {
+    Draft definitions = scope.caller().definitions();
+    ModelEntry entry =
+        name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
+    scope.principal().require(Privilege.USAGE, entry.access(), "model", entry.name());
+    Model model = entry.resolve(definitions);
+    gateways.add(model.gateway().name());
+    return model;
+  }
+
+  private static ModelEntry defaultModel(Draft definitions, Model.Kind kind) {
+    return definitions.list(Keyspace.MODELS).stream()
+        .filter(model -> model.resolve(definitions).kind() == kind)
+        .min(Comparator.comparingLong(ModelEntry::position))
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "there is no %s model: define one with CREATE MODEL"
+                        .formatted(kind.name().toLowerCase(Locale.ROOT))));
+  }
+
+  @Override
+  public ScanSource files(String format, String path, Map<String, String> options) {
+    principal.requireAdministrator("read server-side files");
+    return pinnedFiles(format, path, options);
+  }
+
+  private ScanSource pinnedFiles(String format, String path, Map<String, String> options) {
+    ZoneId zone = scope.caller().settings().timeZone();
+    return scope
+        .caller()
+        .pinnedFiles()
+        .computeIfAbsent(
+            new String(Json.write(List.of(format, path, new TreeMap<>(options))), UTF_8),
+            _ -> scope.services().storage().files(format, path, options, zone));
+  }
+
+  @Override
+  public Optional<CatalogFunction> function(String name, int argumentCount) {
+    return CatalogFunctions.find(scope, name, argumentCount);
+  }
+
+  private RelationEntry entry(QualifiedName name) {
+    return scope.catalog().require(Keyspace.RELATIONS, RelationEntry.key(name));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.lanternfish.engine.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.WrittenFile;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that write rows, and stages their files in the transaction. */
+public final class Writes {
+  private final Scope scope;
+  private final Queries queries;
+
+  public Writes(Scope scope) {
+    this.scope = scope;
+    this.queries = new Queries(scope);
+  }
+
+  /** Returns the command's tag. */
+  public String run(DataStatement statement) {
+    if (statement instanceof DataStatement.CreateTableAs create && skips(create)) {
+      return "CREATE TABLE AS";
+    }
+    long rows =
+        switch (queries.bind(statement)) {
+          case BoundStatement.Rows bound ->
+              append(
+                  create((DataStatement.CreateTableAs) statement, bound), bound.query(), Map.of());
+          case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
+          case BoundStatement.Rewrite bound -> rewrite(bound);
+        };
+    scope.activity().countRows(rows);
+    return switch (statement) {
+          case DataStatement.Insert _ -> "INSERT 0 ";
+          case DataStatement.Update _ -> "UPDATE ";
+          case DataStatement.Delete _ -> "DELETE ";
+          case DataStatement.Merge _ -> "MERGE ";
+          case DataStatement.CreateTableAs _, DataStatement.Query _ -> "SELECT ";
+        }
+        + rows;
+  }
+
+  /** Fails as running the statement would, short of reading a row. Roll back afterwards. */
+  public void check(DataStatement statement) {
+    BoundStatement bound = queries.bind(statement);
+    if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
+      create(create, (BoundStatement.Rows) bound);
+    }
+    explain(bound);
+  }
+
+  /** The plan with its estimates. */
+  List<String> explain(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Rows bound -> explain(bound.query(), null);
+      case BoundStatement.Append bound ->
+          explain(bound.query(), table(bound.table()).writeTarget());
+      case BoundStatement.Rewrite bound -> {
+        Table table = table(bound.table());
+        List<String> lines = new ArrayList<>(List.of("Find the files that change:"));
+        lines.addAll(explain(bound.changes(), null));
+        lines.add("Write them anew (estimated as if all do):");
+        lines.addAll(explain(bound.contents().apply(table.files()), table.writeTarget()));
+        yield lines;
+      }
+    };
+  }
+
+  private List<String> explain(Query query, @Nullable WriteTarget target) {
+    return queries.plan(query, target, Long.MAX_VALUE).explain();
+  }
+
+  long append(Table table, Query query, Map<String, Iterator<Page>> inputs) {
+    List<WrittenFile> files = queries.write(query, table, inputs);
+    if (!files.isEmpty()) {
+      scope.transaction().changeTables().append(table.name(), files);
+    }
+    return files.stream().mapToLong(WrittenFile::rows).sum();
+  }
+
+  private long rewrite(BoundStatement.Rewrite bound) {
+    Table table = table(bound.table());
+    List<String> files = new ArrayList<>();
+    long rows = 0;
+    for (var change : queries.collect(bound.changes())) {
+      if (change.get(0) instanceof String file) {
+        files.add(file);
+      }
+      rows += (Long) requireNonNull(change.get(1));
+    }
+    if (rows > 0) {
+      List<WrittenFile> written = queries.write(bound.contents().apply(files), table, Map.of());
+      scope.transaction().changeTables().replace(table.name(), files, written);
+    }
+    return rows;
+  }
+
+  private boolean skips(DataStatement.CreateTableAs create) {
+    return new RelationCommands(scope).skipsExisting(create.ifNotExists(), name(create));
+  }
+
+  private Table create(DataStatement.CreateTableAs create, BoundStatement.Rows bound) {
+    List<ColumnDefinition> columns = bound.columns().stream().map(ColumnDefinition::of).toList();
+    return new RelationCommands(scope).createStored(name(create), columns, create.options());
+  }
+
+  private QualifiedName name(DataStatement.CreateTableAs create) {
+    return scope.names().forCreation(create.name(), create.temporary());
+  }
+
+  private Table table(Relation.Table target) {
+    return scope.transaction().table(scope.names().require(target.name()));
+  }
+}

@@ -1,0 +1,16 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.net.Method;
+
+/** What {@code pg_cancel_backend} and {@code pg_terminate_backend} ask of every coordinator. */
+public record BackendSignal(int processId, boolean terminate, Principal sender) {
+  static final Method<BackendSignal, Boolean> METHOD =
+      new Method<>("sessions.signal", BackendSignal.class, Boolean.class, Coordinators.TIMEOUT);
+
+  /** Returns whether there is such a session, and the sender may signal it. */
+  public boolean send(Coordinators coordinators) {
+    return coordinators.askAll(METHOD, this).contains(true);
+  }
+}

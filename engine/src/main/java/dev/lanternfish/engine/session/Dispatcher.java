@@ -1,0 +1,155 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.ddl.AccessCommands;
+import dev.lanternfish.engine.ddl.ModelCommands;
+import dev.lanternfish.engine.ddl.SchemaCommands;
+import dev.lanternfish.engine.job.JobCommands;
+import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.query.Copies;
+import dev.lanternfish.engine.query.Explains;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.Writes;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.sql.Description;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SessionStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each kind of statement to the code that describes or runs it. */
+final class Dispatcher {
+  private final SessionCommands session;
+  private final TransactionBlock transaction;
+  private final Jobs jobs;
+  private final Client client;
+
+  Dispatcher(SessionCommands session, TransactionBlock transaction, Jobs jobs, Client client) {
+    this.session = session;
+    this.transaction = transaction;
+    this.jobs = jobs;
+    this.client = client;
+  }
+
+  /**
+   * The text under which system.queries lists a statement. Only those that can run for long are
+   * listed, which keeps passwords and gateways' options out.
+   */
+  static Optional<String> listedText(Statement statement) {
+    return Optional.ofNullable(
+        switch (statement) {
+          case DataStatement data -> data.sql();
+          case UtilityStatement.CopyFrom copy -> "COPY " + copy.table() + " FROM ...";
+          case UtilityStatement.CopyTo copy -> "COPY (" + copy.query().sql() + ") TO ...";
+          case UtilityStatement.Explain explain ->
+              (explain.analyze() ? "EXPLAIN ANALYZE " : "EXPLAIN ") + explain.statement().sql();
+          case SchemaStatement.AlterRelation alter ->
+              "ALTER " + alter.kind() + " " + alter.name() + " ...";
+          case SchemaStatement.Compact compact -> "OPTIMIZE " + compact.name();
+          case JobStatement.WaitForJob wait -> "WAIT FOR JOB " + wait.name();
+          default -> null;
+        });
+  }
+
+  /** Finds a statement's parameter types and columns, and changes nothing. */
+  Session.Signature describe(Scope scope, Statement statement, List<SqlType> declared) {
+    DataStatement data = dataStatement(statement);
+    if (data == null) {
+      return new Session.Signature(textWhereUnknown(declared), fixedColumns(statement));
+    }
+    Description description = new Queries(scope).binder().describe(data, declared);
+    return new Session.Signature(
+        description.parameterTypes(),
+        statement instanceof DataStatement.Query
+            ? Optional.of(description.columns())
+            : fixedColumns(statement));
+  }
+
+  static List<SqlType> textWhereUnknown(List<SqlType> types) {
+    return types.stream().map(type -> type.kind() == Kind.UNKNOWN ? SqlType.TEXT : type).toList();
+  }
+
+  private static @Nullable DataStatement dataStatement(Statement statement) {
+    return switch (statement) {
+      case DataStatement data -> data;
+      case UtilityStatement.Explain explain -> explain.statement();
+      case UtilityStatement.CopyTo copy -> copy.query();
+      case SessionStatement.DeclareCursor declare -> declare.query();
+      case JobStatement.SubmitJob submit -> submit.statement();
+      default -> null;
+    };
+  }
+
+  private Optional<List<Column>> fixedColumns(Statement statement) {
+    return switch (statement) {
+      case UtilityStatement.Explain _ -> Optional.of(Explains.COLUMNS);
+      case JobStatement.WaitForJob _ -> Optional.of(JobCommands.RESULT_COLUMNS);
+      case SessionStatement other -> session.columns(other);
+      default -> Optional.empty();
+    };
+  }
+
+  Result run(Scope scope, Statement statement, long maxRows) {
+    if (scope.caller().settings().isOn(Setting.TRANSACTION_READ_ONLY) && writes(statement)) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
+    }
+    return switch (statement) {
+      case DataStatement.Query query -> new Queries(scope).select(query, maxRows);
+      case DataStatement write -> new Result.Command(new Writes(scope).run(write));
+      case SchemaStatement ddl -> new Result.Command(new SchemaCommands(scope).run(ddl));
+      case ModelStatement ddl -> new Result.Command(new ModelCommands(scope).run(ddl));
+      case AccessStatement ddl -> new Result.Command(new AccessCommands(scope).run(ddl));
+      case JobStatement job -> new JobCommands(scope, jobs).run(job);
+      case TransactionStatement control -> new Result.Command(transaction.run(control));
+      case SessionStatement other -> session.run(scope, other);
+      case UtilityStatement.CopyFrom copy ->
+          new Result.Command(new Copies(scope, client).from(copy));
+      case UtilityStatement.CopyTo copy -> new Result.Command(new Copies(scope, client).to(copy));
+      case UtilityStatement.Explain explain -> Explains.run(scope, explain);
+      case UtilityStatement.CancelQuery cancel -> cancel(scope, cancel.queryId());
+    };
+  }
+
+  private static Result cancel(Scope scope, String id) {
+    if (!scope.services().activities().cancel(id, scope.principal())) {
+      scope.caller().notice(Notice.of("query \"" + id + "\" has already ended"));
+    }
+    return new Result.Command("CANCEL QUERY");
+  }
+
+  private static boolean writes(Statement statement) {
+    return switch (statement) {
+      case DataStatement.Query _,
+          JobStatement.WaitForJob _,
+          SessionStatement _,
+          TransactionStatement _ ->
+          false;
+      case UtilityStatement.Explain explain -> explain.analyze() && writes(explain.statement());
+      case UtilityStatement utility -> utility instanceof UtilityStatement.CopyFrom;
+      case DataStatement _,
+          SchemaStatement _,
+          ModelStatement _,
+          AccessStatement _,
+          JobStatement _ ->
+          true;
+    };
+  }
+}

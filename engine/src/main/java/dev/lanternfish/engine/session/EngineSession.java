@@ -1,0 +1,291 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.expr.Signature;
+import dev.lanternfish.pgwire.CancelKey;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Format;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.pgwire.RowShape;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.statement.Statement;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session: its prepared statements, its portals and its transaction. */
+final class EngineSession implements Session, Caller, TransactionBlock.Host {
+  /** A null statement is an empty query. */
+  record Prepared(@Nullable Statement statement, Signature signature) {}
+
+  private final Services services;
+  private final String user;
+  private final CancelKey key;
+  private final Client client;
+  private final Runnable onClose;
+  private final TransactionBlock transaction;
+  private final Dispatcher dispatcher;
+  private final PortalRunner runner;
+  private final Registry<Prepared> statements;
+  private final Registry<Portal> portals;
+  private final Map<String, ScanSource> files = new HashMap<>();
+
+  EngineSession(
+      Services services,
+      Jobs jobs,
+      SessionSettings settings,
+      CancelKey key,
+      Client client,
+      Runnable onClose) {
+    this.services = services;
+    this.user = settings.initial().get(Setting.SESSION_AUTHORIZATION);
+    this.key = key;
+    this.client = client;
+    this.onClose = onClose;
+    transaction = new TransactionBlock(services.tables(), this, settings);
+    dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
+    runner = new PortalRunner(this, services.activities(), client, dispatcher);
+    statements =
+        new Registry<>(
+            "prepared statement",
+            SqlState.INVALID_SQL_STATEMENT_NAME,
+            SqlState.DUPLICATE_PREPARED_STATEMENT,
+            _ -> {});
+    portals =
+        new Registry<>(
+            "cursor", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, runner::end);
+  }
+
+  @Override
+  public void query(String sql) {
+    statements.remove("");
+    portals.remove("");
+    List<Statement> script = SqlParser.parse(sql);
+    if (script.isEmpty()) {
+      client.emptyQuery();
+    }
+    for (Iterator<Statement> rest = script.iterator(); rest.hasNext(); ) {
+      Statement statement = rest.next();
+      transaction.checkMayRun(statement);
+      runner.run(
+          new Portal(statement, List.of(), null),
+          Long.MAX_VALUE,
+          rest.hasNext() ? () -> {} : transaction::commitIfImplicit);
+    }
+  }
+
+  @Override
+  public void prepare(String name, String sql, List<SqlType> declaredTypes) {
+    List<Statement> script = SqlParser.parse(sql);
+    if (script.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    if (script.isEmpty()) {
+      var signature = new Signature(Dispatcher.textWhereUnknown(declaredTypes), Optional.empty());
+      statements.add(name, new Prepared(null, signature));
+      return;
+    }
+    Statement statement = script.getFirst();
+    transaction.checkMayRun(statement);
+    Scope scope = startStatement(new Activity(user, ""), List.of());
+    statements.add(
+        name, new Prepared(statement, dispatcher.describe(scope, statement, declaredTypes)));
+  }
+
+  @Override
+  public Signature describeStatement(String name) {
+    return statements.get(name).signature();
+  }
+
+  @Override
+  public void bind(
+      String portal, String statement, List<Expr.Constant> parameters, List<Format> formats) {
+    Prepared prepared = statements.get(statement);
+    transaction.checkMayRun(prepared.statement());
+    RowShape shape =
+        prepared.signature().columns().map(columns -> new RowShape(columns, formats)).orElse(null);
+    portals.add(portal, new Portal(prepared.statement(), parameters, shape));
+  }
+
+  @Override
+  public Optional<RowShape> describePortal(String name) {
+    return portals.get(name).shape();
+  }
+
+  @Override
+  public void execute(String name, long maxRows) {
+    Portal portal = portals.get(name);
+    transaction.checkMayRun(portal.statement());
+    runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, () -> {});
+  }
+
+  @Override
+  public void closeStatement(String name) {
+    statements.remove(name);
+  }
+
+  @Override
+  public void closePortal(String name) {
+    portals.remove(name);
+  }
+
+  @Override
+  public void sync() {
+    transaction.commitIfImplicit();
+  }
+
+  @Override
+  public void fail() {
+    transaction.fail();
+  }
+
+  @Override
+  public void abandon() {
+    runner.abandon(
+        new SqlException(
+            SqlState.QUERY_CANCELED, "canceling statement because its connection closed"));
+  }
+
+  void terminate() {
+    abandon();
+    client.disconnect();
+  }
+
+  @Override
+  public void close() {
+    try {
+      abandon();
+      transaction.rollBack();
+    } finally {
+      onClose.run();
+    }
+  }
+
+  @Override
+  public CancelKey cancelKey() {
+    return key;
+  }
+
+  @Override
+  public Status status() {
+    return transaction.status();
+  }
+
+  @Override
+  public ZoneId timeZone() {
+    return settings().timeZone();
+  }
+
+  @Override
+  public Map<String, String> reportedSettings() {
+    return Setting.REPORTED.stream().collect(Collectors.toMap(Setting::sqlName, settings()::get));
+  }
+
+  @Override
+  public String user() {
+    return user;
+  }
+
+  @Override
+  public int processId() {
+    return key.processId();
+  }
+
+  @Override
+  public Settings settings() {
+    return transaction.settings();
+  }
+
+  @Override
+  public void set(Setting setting, @Nullable String value, boolean local) {
+    transaction.set(setting, value, local);
+  }
+
+  @Override
+  public Instant now() {
+    return transaction.started();
+  }
+
+  @Override
+  public Work work() {
+    return transaction.work();
+  }
+
+  @Override
+  public Draft definitions() {
+    return work().catalog();
+  }
+
+  @Override
+  public Map<String, ScanSource> pinnedFiles() {
+    return files;
+  }
+
+  @Override
+  public boolean isFresh() {
+    return true;
+  }
+
+  @Override
+  public void commitBefore(String action) {
+    transaction.commitBefore(action);
+  }
+
+  @Override
+  public void notice(Notice notice) {
+    String least = settings().get(Setting.CLIENT_MIN_MESSAGES);
+    if (!least.equals("error")
+        && (!least.equals("warning") || notice.severity() == Notice.Severity.WARNING)) {
+      client.notice(notice);
+    }
+  }
+
+  @Override
+  public void checkMayCommit() {
+    runner.checkNotStopped();
+  }
+
+  @Override
+  public void closePortals() {
+    portals.close(null);
+  }
+
+  Scope startStatement(Activity activity, List<Expr.Constant> parameters) {
+    transaction.startStatement();
+    files.clear();
+    return new Scope(services, this, activity, parameters);
+  }
+
+  Registry<Prepared> statements() {
+    return statements;
+  }
+
+  Registry<Portal> portals() {
+    return portals;
+  }
+
+  PortalRunner runner() {
+    return runner;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.pgwire.RowShape;
+import dev.lanternfish.sql.statement.Statement;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, and how far it has run. */
+final class Portal {
+  private final @Nullable Statement statement;
+  private final List<Expr.Constant> parameters;
+  private final @Nullable RowShape shape;
+  private @Nullable Activity activity;
+  private @Nullable Cursor cursor;
+
+  /**
+   * @param statement null for an empty query
+   * @param shape what the client was told of the rows, if it has been
+   */
+  Portal(@Nullable Statement statement, List<Expr.Constant> parameters, @Nullable RowShape shape) {
+    this.statement = statement;
+    this.parameters = parameters;
+    this.shape = shape;
+  }
+
+  @Nullable Statement statement() {
+    return statement;
+  }
+
+  List<Expr.Constant> parameters() {
+    return parameters;
+  }
+
+  Optional<RowShape> shape() {
+    return Optional.ofNullable(shape)
+        .or(() -> Optional.ofNullable(cursor).map(open -> RowShape.text(open.rows().columns())));
+  }
+
+  /** Null until it starts. */
+  @Nullable Activity activity() {
+    return activity;
+  }
+
+  void start(Activity started) {
+    activity = started;
+  }
+
+  void open(Result.Rows rows) {
+    cursor = new Cursor(rows);
+  }
+
+  /** Fails unless it has started and returns rows. */
+  Cursor cursor() {
+    if (cursor == null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "this portal cannot be run");
+    }
+    return cursor;
+  }
+
+  void discardRows() {
+    cursor = null;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.lanternfish.engine.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.activity.Activities;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.engine.query.RowStream;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.pgwire.RowShape;
+import dev.lanternfish.pgwire.StaleStatementException;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.Statement;
+import io.trino.spi.Page;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a session's portals, one at a time, and sends their results. */
+final class PortalRunner {
+  private final EngineSession session;
+  private final Activities activities;
+  private final Client client;
+  private final Dispatcher dispatcher;
+  private volatile @Nullable Activity current;
+  private volatile @Nullable SqlException abandoned;
+
+  PortalRunner(EngineSession session, Activities activities, Client client, Dispatcher dispatcher) {
+    this.session = session;
+    this.activities = activities;
+    this.client = client;
+    this.dispatcher = dispatcher;
+  }
+
+  /**
+   * @param maxRows {@code Long.MAX_VALUE} for all
+   * @param beforeCompletion runs before the client hears that the statement is complete
+   */
+  void run(Portal portal, long maxRows, Runnable beforeCompletion) {
+    Statement statement = portal.statement();
+    if (statement == null) {
+      client.emptyQuery();
+      return;
+    }
+    boolean resumed = portal.activity() != null;
+    Activity activity = resumed ? requireNonNull(portal.activity()) : begin(portal, statement);
+    current = activity;
+    Optional<String> tag;
+    try (var _ = new Watch(activity, session.settings(), this::sendAtOnce)) {
+      checkNotStopped();
+      boolean described = portal.shape().isPresent();
+      Result result = resumed ? portal.cursor().rows() : open(portal, statement, maxRows);
+      if (!described) {
+        portal.shape().ifPresent(client::describe);
+      }
+      tag =
+          switch (result) {
+            case Result.Command command -> Optional.of(command.tag());
+            case Result.Rows _ -> send(portal, activity, maxRows);
+          };
+      if (tag.isPresent()) {
+        beforeCompletion.run();
+        end(portal);
+      }
+    } catch (RuntimeException | Error e) {
+      fail(portal, e);
+      throw e;
+    } finally {
+      current = null;
+    }
+    tag.ifPresentOrElse(client::complete, client::suspend);
+  }
+
+  /** Binds and plans a cursor's query, which runs as its rows are fetched. */
+  void declare(Portal portal, DataStatement.Query query) {
+    begin(portal, query);
+    try {
+      open(portal, query, 1);
+    } catch (RuntimeException | Error e) {
+      fail(portal, e);
+      throw e;
+    }
+  }
+
+  /** The next rows of a declared cursor, on behalf of the running FETCH. */
+  RowStream fetch(Portal portal, long count) {
+    Cursor cursor = portal.cursor();
+    Activity activity = requireNonNull(portal.activity());
+    requireNonNull(current).standFor(activity);
+    RowStream rows = cursor.take(count);
+    return () -> {
+      try {
+        Page page = rows.next();
+        if (page != null) {
+          activity.countRows(page.getPositionCount());
+        } else if (cursor.ended()) {
+          end(portal);
+        }
+        return page;
+      } catch (RuntimeException e) {
+        fail(portal, e);
+        throw e;
+      }
+    };
+  }
+
+  /** Stops whatever the portal still runs. */
+  void end(Portal portal) {
+    Activity activity = portal.activity();
+    if (activity != null && activities.end(activity, abandoned) && abandoned == null) {
+      activity.progress().nullNotice().ifPresent(session::notice);
+    }
+  }
+
+  void cancel(SqlException reason) {
+    Activity activity = current;
+    if (activity != null) {
+      activity.cancel(reason);
+    }
+  }
+
+  /** Cancels this statement and every later one. */
+  void abandon(SqlException reason) {
+    abandoned = reason;
+    cancel(reason);
+  }
+
+  void checkNotStopped() {
+    SqlException reason = abandoned;
+    if (reason != null) {
+      throw reason;
+    }
+    Activity activity = current;
+    if (activity != null) {
+      activity.checkNotCancelled();
+    }
+  }
+
+  private Activity begin(Portal portal, Statement statement) {
+    Optional<String> text = Dispatcher.listedText(statement);
+    var activity = new Activity(session.user(), text.orElse(""));
+    text.ifPresent(_ -> activities.begin(activity));
+    portal.start(activity);
+    return activity;
+  }
+
+  private Result open(Portal portal, Statement statement, long maxRows) {
+    Scope scope = session.startStatement(requireNonNull(portal.activity()), portal.parameters());
+    Result result = dispatcher.run(scope, statement, maxRows);
+    if (result instanceof Result.Rows rows) {
+      if (portal.shape().filter(told -> !sameTypes(told.columns(), rows.columns())).isPresent()) {
+        throw new StaleStatementException();
+      }
+      portal.open(rows);
+    }
+    return result;
+  }
+
+  private static boolean sameTypes(List<Column> told, List<Column> actual) {
+    return Lists.transform(told, column -> column.type().oid())
+        .equals(Lists.transform(actual, column -> column.type().oid()));
+  }
+
+  /** Returns the tag, or nothing if the row limit was reached. */
+  private Optional<String> send(Portal portal, Activity activity, long maxRows) {
+    Cursor cursor = portal.cursor();
+    RowShape shape = portal.shape().orElseThrow();
+    ZoneId timeZone = session.timeZone();
+    RowStream rows = cursor.take(maxRows);
+    long sent = 0;
+    for (Page page = rows.next(); page != null; page = rows.next()) {
+      client.rows(shape, page, timeZone);
+      // The next page may be waiting for a model.
+      client.flush();
+      sent += page.getPositionCount();
+      activity.countRows(page.getPositionCount());
+    }
+    return cursor.ended() ? Optional.of(cursor.rows().tag().formatted(sent)) : Optional.empty();
+  }
+
+  private void fail(Portal portal, Throwable failure) {
+    portal.discardRows();
+    activities.end(requireNonNull(portal.activity()), SqlException.from(failure));
+  }
+
+  private void sendAtOnce(Notice notice) {
+    session.notice(notice);
+    client.flush();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's prepared statements, or its portals, by name. The empty name may be used anew. */
+final class Registry<T> {
+  private static final int MAX_ENTRIES = 10_000;
+
+  private final String noun;
+  private final SqlState missing;
+  private final SqlState duplicate;
+  private final Consumer<T> onRemoval;
+  private final Map<String, T> entries = new HashMap<>();
+
+  Registry(String noun, SqlState missing, SqlState duplicate, Consumer<T> onRemoval) {
+    this.noun = noun;
+    this.missing = missing;
+    this.duplicate = duplicate;
+    this.onRemoval = onRemoval;
+  }
+
+  void add(String name, T entry) {
+    if (name.isEmpty()) {
+      remove(name);
+    } else if (entries.containsKey(name)) {
+      throw new SqlException(duplicate, noun + " \"" + name + "\" already exists");
+    } else if (entries.size() >= MAX_ENTRIES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can have at most " + MAX_ENTRIES + " " + noun + "s");
+    }
+    entries.put(name, entry);
+  }
+
+  T get(String name) {
+    T entry = entries.get(name);
+    if (entry == null) {
+      throw new SqlException(missing, noun + " \"" + name + "\" does not exist");
+    }
+    return entry;
+  }
+
+  void remove(String name) {
+    T entry = entries.remove(name);
+    if (entry != null) {
+      onRemoval.accept(entry);
+    }
+  }
+
+  /** Removes one entry, which must exist, or with null all of them. */
+  void close(@Nullable String name) {
+    if (name == null) {
+      List.copyOf(entries.keySet()).forEach(this::remove);
+    } else {
+      get(name);
+      remove(name);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.engine.query.Result;
+import dev.lanternfish.engine.query.RowStream;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.sql.statement.SessionStatement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The statements about a session's own settings, cursors and prepared statements. */
+final class SessionCommands {
+  private static final List<Column> ALL_SETTINGS =
+      List.of(new Column("name", SqlType.TEXT), new Column("setting", SqlType.TEXT));
+
+  private final EngineSession session;
+  private final TransactionBlock transaction;
+
+  SessionCommands(EngineSession session, TransactionBlock transaction) {
+    this.session = session;
+    this.transaction = transaction;
+  }
+
+  /** The columns of a statement that returns rows. */
+  Optional<List<Column>> columns(SessionStatement statement) {
+    return switch (statement) {
+      case SessionStatement.Show show -> Optional.of(show(show).columns());
+      case SessionStatement.Fetch fetch when !fetch.discard() ->
+          Optional.of(session.portals().get(fetch.cursor()).cursor().rows().columns());
+      default -> Optional.empty();
+    };
+  }
+
+  Result run(Scope scope, SessionStatement statement) {
+    return switch (statement) {
+      case SessionStatement.SetSetting set -> {
+        transaction.set(Setting.named(set.name()), set.value(), set.local());
+        yield new Result.Command("SET");
+      }
+      case SessionStatement.ResetSetting reset -> {
+        if (reset.name() == null) {
+          transaction.resetSettings();
+        } else {
+          transaction.set(Setting.named(reset.name()), null, false);
+        }
+        yield new Result.Command("RESET");
+      }
+      case SessionStatement.Show show -> show(show);
+      case SessionStatement.DiscardAll _ -> discardAll(scope);
+      case SessionStatement.Deallocate deallocate -> {
+        session.statements().close(deallocate.name());
+        yield new Result.Command(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      }
+      case SessionStatement.DeclareCursor declare -> declare(scope, declare);
+      case SessionStatement.Fetch fetch -> fetch(fetch);
+      case SessionStatement.CloseCursor close -> {
+        session.portals().close(close.name());
+        yield new Result.Command(close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
+      }
+    };
+  }
+
+  private Result.Rows show(SessionStatement.Show show) {
+    Settings settings = transaction.settings();
+    if (show.name() == null) {
+      return Result.Rows.of(
+          ALL_SETTINGS,
+          Arrays.stream(Setting.values())
+              .map(each -> List.of(each.sqlName(), settings.get(each)))
+              .toList(),
+          "SHOW");
+    }
+    Setting setting = Setting.named(show.name());
+    return Result.Rows.of(
+        List.of(new Column(setting.sqlName(), SqlType.TEXT)),
+        List.of(List.of(settings.get(setting))),
+        "SHOW");
+  }
+
+  private Result discardAll(Scope scope) {
+    if (transaction.status() != Session.Status.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
+    session.statements().close(null);
+    transaction.resetSettings();
+    RelationCommands.dropContents(scope.transaction(), scope.names().temporarySchema());
+    return new Result.Command("DISCARD ALL");
+  }
+
+  private Result declare(Scope scope, SessionStatement.DeclareCursor declare) {
+    transaction.requireExplicit("DECLARE CURSOR");
+    var portal = new Portal(declare.query(), scope.parameters(), null);
+    session.portals().add(declare.name(), portal);
+    session.runner().declare(portal, declare.query());
+    return new Result.Command("DECLARE CURSOR");
+  }
+
+  private Result fetch(SessionStatement.Fetch fetch) {
+    Portal portal = session.portals().get(fetch.cursor());
+    RowStream rows = session.runner().fetch(portal, fetch.count());
+    if (!fetch.discard()) {
+      return new Result.Rows(portal.cursor().rows().columns(), rows, "FETCH %d");
+    }
+    return new Result.Command("MOVE " + rows.discard());
+  }
+}

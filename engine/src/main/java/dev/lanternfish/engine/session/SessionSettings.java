@@ -1,0 +1,76 @@
+package dev.lanternfish.engine.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * A session's settings, as a value that a rollback can restore.
+ *
+ * @param initial what RESET returns to
+ * @param kept what holds after a commit
+ * @param effective {@code kept}, with what was set for this transaction alone
+ */
+record SessionSettings(Settings initial, Settings kept, Settings effective) {
+  private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
+
+  /** From a user's own defaults, and then the parameters of the start-up message. */
+  static SessionSettings atLogin(RoleEntry user, Map<String, String> startup) {
+    Map<String, String> given = new LinkedHashMap<>(startup);
+    String options = requireNonNullElse(given.remove("options"), "");
+    if (!OPTION.matcher(options).replaceAll("").isBlank()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "start-up options must read -c name=value");
+    }
+    OPTION
+        .matcher(options)
+        .results()
+        .forEach(
+            option ->
+                given.put(
+                    option.group(1).replace('-', '_'),
+                    option.group(2).replaceAll("\\\\(.)", "$1")));
+    Settings settings =
+        user.settings()
+            .with(Setting.SESSION_AUTHORIZATION, user.name())
+            .with(Setting.IS_SUPERUSER, user.superuser() ? "on" : "off");
+    for (var entry : given.entrySet()) {
+      Setting setting = Setting.named(entry.getKey());
+      settings = settings.with(setting, setting.parse(entry.getValue()));
+    }
+    return new SessionSettings(settings, settings, settings);
+  }
+
+  SessionSettings with(Setting setting, String value, boolean local) {
+    return new SessionSettings(
+        initial, local ? kept : kept.with(setting, value), effective.with(setting, value));
+  }
+
+  SessionSettings reset() {
+    return new SessionSettings(initial, initial, initial)
+        .withModes(
+            effective.get(Setting.TRANSACTION_ISOLATION),
+            effective.get(Setting.TRANSACTION_READ_ONLY));
+  }
+
+  SessionSettings begun() {
+    return withModes(
+        kept.get(Setting.DEFAULT_TRANSACTION_ISOLATION),
+        kept.get(Setting.DEFAULT_TRANSACTION_READ_ONLY));
+  }
+
+  SessionSettings committed() {
+    return new SessionSettings(initial, kept, kept);
+  }
+
+  private SessionSettings withModes(String isolation, String readOnly) {
+    return with(Setting.TRANSACTION_ISOLATION, isolation, true)
+        .with(Setting.TRANSACTION_READ_ONLY, readOnly, true);
+  }
+}

@@ -1,0 +1,291 @@
+package dev.lanternfish.engine.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.pgwire.Session.Status;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.tables.Tables;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A session's transaction, explicit or implicit, with its savepoints and settings. */
+final class TransactionBlock {
+  private static final int MAX_SAVEPOINTS = 10_000;
+
+  private record Savepoint(String name, Work.Mark work, SessionSettings settings) {}
+
+  /** What the block needs from its session. */
+  interface Host {
+    /** Throws if the client has gone or cancelled. It runs just before the commit point. */
+    void checkMayCommit();
+
+    void closePortals();
+
+    void notice(Notice notice);
+  }
+
+  private final Tables tables;
+  private final Host host;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private Status status = Status.IDLE;
+  private SessionSettings settings;
+  private SessionSettings settingsAtStart;
+  private @Nullable Instant started;
+  private @Nullable Work work;
+  private boolean stale;
+
+  TransactionBlock(Tables tables, Host host, SessionSettings settings) {
+    this.tables = tables;
+    this.host = host;
+    this.settings = settings;
+    this.settingsAtStart = settings;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  Settings settings() {
+    return settings.effective();
+  }
+
+  void set(Setting setting, @Nullable String value, boolean local) {
+    if (value == null) {
+      setting.requireChangeable();
+    }
+    String parsed = value == null ? settings.initial().get(setting) : setting.parse(value);
+    settings = settings.with(setting, parsed, local);
+  }
+
+  void resetSettings() {
+    settings = settings.reset();
+  }
+
+  /** Starts an implicit transaction if none is open, and gives a statement its snapshot. */
+  void startStatement() {
+    if (started == null) {
+      started = Instant.now().truncatedTo(ChronoUnit.MICROS);
+      settings = settings.begun();
+    }
+    stale = !settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+  }
+
+  Instant started() {
+    return requireNonNull(started);
+  }
+
+  /** The store is read only once a statement needs the catalog. */
+  Work work() {
+    if (work == null) {
+      work = new Work(tables.begin());
+    } else if (stale) {
+      work.refresh();
+    }
+    stale = false;
+    return work;
+  }
+
+  /** Fails in a transaction that has failed, unless the statement ends it. */
+  void checkMayRun(@Nullable Statement statement) {
+    if (status == Status.FAILED
+        && statement != null
+        && !(statement instanceof TransactionStatement.Commit
+            || statement instanceof TransactionStatement.Rollback
+            || statement instanceof TransactionStatement.RollbackToSavepoint)) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  void requireExplicit(String command) {
+    if (status == Status.IDLE) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  /** Returns the command's tag. */
+  String run(TransactionStatement statement) {
+    return switch (statement) {
+      case TransactionStatement.Begin begin -> {
+        if (status != Status.IDLE) {
+          warn(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        setModes(begin.modes());
+        status = Status.IN_TRANSACTION;
+        yield "BEGIN";
+      }
+      case TransactionStatement.SetTransaction set -> {
+        if (set.session()) {
+          setDefaultModes(set.modes());
+        } else {
+          setModes(set.modes());
+        }
+        yield "SET";
+      }
+      case TransactionStatement.Commit _ -> finish(status != Status.FAILED);
+      case TransactionStatement.Rollback _ -> finish(false);
+      case TransactionStatement.Savepoint savepoint -> {
+        addSavepoint(savepoint.name());
+        yield "SAVEPOINT";
+      }
+      case TransactionStatement.ReleaseSavepoint release -> {
+        savepoints.subList(indexOf(release.name()), savepoints.size()).clear();
+        yield "RELEASE";
+      }
+      case TransactionStatement.RollbackToSavepoint rollback -> {
+        rollBackTo(indexOf(rollback.name()));
+        yield "ROLLBACK";
+      }
+    };
+  }
+
+  void commitIfImplicit() {
+    if (status == Status.IDLE) {
+      commit();
+    }
+  }
+
+  /** See {@link Caller#commitBefore}. */
+  void commitBefore(String action) {
+    if (work == null || !work.hasChanges()) {
+      return;
+    }
+    if (status != Status.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "commit this transaction's changes before " + action);
+    }
+    commitWork();
+  }
+
+  void fail() {
+    if (status == Status.IDLE) {
+      rollBack();
+    } else {
+      status = Status.FAILED;
+    }
+  }
+
+  void rollBack() {
+    settings = settingsAtStart;
+    end();
+  }
+
+  private String finish(boolean commit) {
+    if (status == Status.IDLE) {
+      warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    }
+    // If the commit fails, the transaction is over all the same.
+    status = Status.IDLE;
+    if (commit) {
+      commit();
+      return "COMMIT";
+    }
+    rollBack();
+    return "ROLLBACK";
+  }
+
+  private void commit() {
+    commitWork();
+    settings = settings.committed();
+    end();
+  }
+
+  private void commitWork() {
+    if (work != null) {
+      List<Notice> warnings = work.commit(_ -> host.checkMayCommit());
+      closeWork();
+      warnings.forEach(host::notice);
+    }
+  }
+
+  private void end() {
+    host.closePortals();
+    closeWork();
+    savepoints.clear();
+    settingsAtStart = settings;
+    started = null;
+    status = Status.IDLE;
+  }
+
+  private void closeWork() {
+    if (work != null) {
+      work.close();
+      work = null;
+    }
+  }
+
+  private void setModes(TransactionStatement.Modes modes) {
+    if (modes.isolation() != null) {
+      String level = Setting.DEFAULT_TRANSACTION_ISOLATION.parse(spell(modes.isolation()));
+      if (work != null && !level.equals(settings().get(Setting.TRANSACTION_ISOLATION))) {
+        throw new SqlException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+      }
+      settings = settings.with(Setting.TRANSACTION_ISOLATION, level, true);
+    }
+    if (modes.readOnly() != null) {
+      settings =
+          settings.with(Setting.TRANSACTION_READ_ONLY, modes.readOnly() ? "on" : "off", true);
+    }
+  }
+
+  private void setDefaultModes(TransactionStatement.Modes modes) {
+    if (modes.isolation() != null) {
+      set(Setting.DEFAULT_TRANSACTION_ISOLATION, spell(modes.isolation()), false);
+    }
+    if (modes.readOnly() != null) {
+      set(Setting.DEFAULT_TRANSACTION_READ_ONLY, modes.readOnly().toString(), false);
+    }
+  }
+
+  private static String spell(TransactionStatement.Isolation isolation) {
+    return isolation.name().replace('_', ' ');
+  }
+
+  private void addSavepoint(String name) {
+    requireExplicit("SAVEPOINT");
+    if (savepoints.size() >= MAX_SAVEPOINTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
+    }
+    savepoints.add(new Savepoint(name, work().mark(), settings));
+  }
+
+  private void rollBackTo(int index) {
+    Savepoint savepoint = savepoints.get(index);
+    requireNonNull(work).rollbackTo(savepoint.work());
+    settings = savepoint.settings();
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    status = Status.IN_TRANSACTION;
+  }
+
+  private int indexOf(String savepoint) {
+    requireExplicit("a savepoint");
+    int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(savepoint);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+          "savepoint \"" + savepoint + "\" does not exist");
+    }
+    return index;
+  }
+
+  private void warn(SqlState state, String message) {
+    host.notice(Notice.warning(state, message));
+  }
+}

@@ -1,0 +1,2 @@
+/** Sessions, portals and transaction blocks. */
+package dev.lanternfish.engine.session;

@@ -1,0 +1,118 @@
+package dev.lanternfish.engine.settings;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that SET and SHOW know. A setting without a parser cannot be changed. */
+public enum Setting {
+  MODEL_ERROR_POLICY("model_error_policy", "error", SettingValues.oneOf("error", "null")),
+  MODEL_CACHE("model_cache", "on", SettingValues::onOff),
+  MODEL_HEDGING("model_hedging", "on", SettingValues::onOff),
+  MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
+  MAX_MODEL_CALLS("max_model_calls", "none", SettingValues.orNone(SettingValues.count())),
+  MAX_MODEL_TOKENS("max_model_tokens", "none", SettingValues.orNone(SettingValues.count())),
+  MAX_MODEL_COST("max_model_cost", "none", SettingValues.orNone(SettingValues::amount)),
+  STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::duration),
+  PROGRESS_INTERVAL("progress_interval", "10s", SettingValues::duration),
+  // Nothing takes a lock, so no lock wait can pass this limit.
+  LOCK_TIMEOUT("lock_timeout", "0", SettingValues::duration),
+  IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
+      "idle_in_transaction_session_timeout", "0", SettingValues.only("0")),
+  SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+  APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
+  TIME_ZONE("TimeZone", "UTC", SettingValues::timeZone),
+  CLIENT_ENCODING("client_encoding", "UTF8", SettingValues::encoding),
+  DATE_STYLE("DateStyle", "ISO, MDY", SettingValues::dateStyle),
+  INTERVAL_STYLE("IntervalStyle", "postgres", SettingValues.only("postgres")),
+  BYTEA_OUTPUT("bytea_output", "hex", SettingValues.only("hex")),
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.only("1", "2", "3")),
+  STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", SettingValues.only("on")),
+  CLIENT_MIN_MESSAGES(
+      "client_min_messages", "notice", SettingValues.oneOf("log", "notice", "warning", "error")),
+  DEFAULT_TRANSACTION_ISOLATION(
+      "default_transaction_isolation", "read committed", SettingValues::isolation),
+  DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::onOff),
+  TRANSACTION_ISOLATION("transaction_isolation", "read committed", null),
+  TRANSACTION_READ_ONLY("transaction_read_only", "off", null),
+  SERVER_VERSION("server_version", "15.0", null),
+  SERVER_VERSION_NUM("server_version_num", "150000", null),
+  SERVER_ENCODING("server_encoding", "UTF8", null),
+  INTEGER_DATETIMES("integer_datetimes", "on", null),
+  LC_COLLATE("lc_collate", "C", null),
+  MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
+  MAX_INDEX_KEYS("max_index_keys", "32", null),
+  IN_HOT_STANDBY("in_hot_standby", "off", null),
+  IS_SUPERUSER("is_superuser", "off", null),
+  SESSION_AUTHORIZATION("session_authorization", "", null);
+
+  /** Those that a client is told about whenever they change. */
+  public static final List<Setting> REPORTED =
+      List.of(
+          APPLICATION_NAME,
+          TIME_ZONE,
+          CLIENT_ENCODING,
+          DATE_STYLE,
+          INTERVAL_STYLE,
+          STANDARD_CONFORMING_STRINGS,
+          DEFAULT_TRANSACTION_READ_ONLY,
+          SERVER_VERSION,
+          SERVER_ENCODING,
+          INTEGER_DATETIMES,
+          IN_HOT_STANDBY,
+          IS_SUPERUSER,
+          SESSION_AUTHORIZATION);
+
+  private final String sqlName;
+  private final String defaultValue;
+  private final @Nullable UnaryOperator<String> parser;
+
+  Setting(String sqlName, String defaultValue, @Nullable UnaryOperator<String> parser) {
+    this.sqlName = sqlName;
+    this.defaultValue = defaultValue;
+    this.parser = parser;
+  }
+
+  public static Setting named(String name) {
+    return Arrays.stream(values())
+        .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "unrecognized configuration parameter \"" + name + "\""));
+  }
+
+  public String sqlName() {
+    return sqlName;
+  }
+
+  String defaultValue() {
+    return defaultValue;
+  }
+
+  /** Checks a value, and spells it as SHOW will. */
+  public String parse(String value) {
+    try {
+      return requireChangeable().apply(value);
+    } catch (IllegalArgumentException e) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (%s)"
+              .formatted(sqlName, value, e.getMessage()));
+    }
+  }
+
+  /** Returns the setting's parser. */
+  public UnaryOperator<String> requireChangeable() {
+    if (parser == null) {
+      throw new SqlException(
+          SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + sqlName + "\" cannot be changed");
+    }
+    return parser;
+  }
+}

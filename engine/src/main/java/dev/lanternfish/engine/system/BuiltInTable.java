@@ -1,0 +1,120 @@
+package dev.lanternfish.engine.system;
+
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.statement.QualifiedName;
+import io.trino.spi.Page;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A table whose rows are computed on the coordinator, one from each of a list of items. */
+public final class BuiltInTable<T> {
+  /** A column's value for an item: a value as in {@link Values}, or a plain Java counterpart. */
+  interface Field<T> {
+    @Nullable Object of(T item);
+  }
+
+  private final QualifiedName name;
+  private final Function<Scope, ? extends Collection<T>> items;
+  private final List<Column> columns = new ArrayList<>();
+  private final List<Field<T>> fields = new ArrayList<>();
+
+  BuiltInTable(String schema, String name, Function<Scope, ? extends Collection<T>> items) {
+    this.name = new QualifiedName(schema, name);
+    this.items = items;
+  }
+
+  BuiltInTable<T> column(String column, SqlType type, Field<T> field) {
+    columns.add(new Column(column, type));
+    fields.add(field);
+    return this;
+  }
+
+  BuiltInTable<T> text(String column, Field<T> field) {
+    return column(column, SqlType.TEXT, field);
+  }
+
+  BuiltInTable<T> name(String column, Field<T> field) {
+    return column(column, SqlType.NAME, field);
+  }
+
+  BuiltInTable<T> oid(String column, Field<T> field) {
+    return column(column, SqlType.OID, field);
+  }
+
+  BuiltInTable<T> bool(String column, Field<T> field) {
+    return column(column, SqlType.BOOLEAN, field);
+  }
+
+  BuiltInTable<T> integer(String column, Field<T> field) {
+    return column(column, SqlType.INTEGER, field);
+  }
+
+  BuiltInTable<T> bigint(String column, Field<T> field) {
+    return column(column, SqlType.BIGINT, field);
+  }
+
+  BuiltInTable<T> number(String column, Field<T> field) {
+    return column(column, SqlType.DOUBLE, field);
+  }
+
+  BuiltInTable<T> instant(String column, Field<T> field) {
+    return column(column, SqlType.TIMESTAMPTZ, field);
+  }
+
+  /** Columns, named with spaces between them, that have one value in every row. */
+  BuiltInTable<T> constant(SqlType type, @Nullable Object value, String names) {
+    Splitter.on(' ').split(names).forEach(column -> column(column, type, _ -> value));
+    return this;
+  }
+
+  /** The columns that say what model calls have used. */
+  BuiltInTable<T> calls(Function<T, CallStats> stats) {
+    return bigint("calls", item -> stats.apply(item).calls())
+        .bigint("retries", item -> stats.apply(item).retries())
+        .bigint("hedges", item -> stats.apply(item).hedges())
+        .bigint("shared_calls", item -> stats.apply(item).sharedCalls())
+        .bigint("cache_hits", item -> stats.apply(item).cacheHits())
+        .bigint("input_tokens", item -> stats.apply(item).inputTokens())
+        .bigint("output_tokens", item -> stats.apply(item).outputTokens())
+        .number("cost", item -> stats.apply(item).cost());
+  }
+
+  QualifiedName qualifiedName() {
+    return name;
+  }
+
+  public ScanSource source() {
+    return new ScanSource.Coordinator(name.toString(), List.copyOf(columns));
+  }
+
+  Page read(Scope scope) {
+    return Values.page(
+        columns.stream().map(Column::type).toList(),
+        items.apply(scope).stream()
+            .map(item -> fields.stream().map(field -> value(field.of(item))).toList())
+            .toList());
+  }
+
+  static @Nullable Object value(@Nullable Object plain) {
+    return switch (plain) {
+      case Integer number -> number.longValue();
+      case Instant time -> ChronoUnit.MICROS.between(Instant.EPOCH, time);
+      case LocalDate day -> day.toEpochDay();
+      case Enum<?> choice -> choice.name().toLowerCase(Locale.ROOT);
+      case null, default -> plain;
+    };
+  }
+}

@@ -1,0 +1,19 @@
+package dev.lanternfish.pgwire;
+
+import java.util.Map;
+
+/** What the protocol server needs from a database. */
+public interface Backend {
+  /** The stored password of a user who may log in, or else a verifier that nothing matches. */
+  ScramVerifier verifier(String user);
+
+  /**
+   * Opens a session for a user who has proved their password.
+   *
+   * @param settings the other parameters of the start-up message
+   */
+  Session open(String user, String database, Map<String, String> settings, Client client);
+
+  /** Cancels the running statement of the session with this key, wherever that session is. */
+  void cancel(CancelKey key);
+}

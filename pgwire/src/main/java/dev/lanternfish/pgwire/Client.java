@@ -1,0 +1,41 @@
+package dev.lanternfish.pgwire;
+
+import io.trino.spi.Page;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.ZoneId;
+
+/**
+ * Where a session sends its results. A method blocks while the client is not reading, which is how
+ * back-pressure reaches a statement. While a statement runs, another thread may send a notice and
+ * flush.
+ */
+public interface Client {
+  /** Announces rows that the client has not asked to have described, as in a simple query. */
+  void describe(RowShape shape);
+
+  void rows(RowShape shape, Page page, ZoneId timeZone);
+
+  /** Ends a statement with its tag, such as {@code INSERT 0 5}. */
+  void complete(String tag);
+
+  /** Ends an Execute that reached its row limit. */
+  void suspend();
+
+  /** Ends a query that held no statement. */
+  void emptyQuery();
+
+  void notice(Notice notice);
+
+  /** Sends what is buffered, before the session waits for something slow. */
+  void flush();
+
+  /** Starts COPY FROM STDIN. One thread at a time may read the stream. */
+  InputStream copyIn(int columns, Format format);
+
+  /** Starts COPY TO STDOUT. Each write is one row, and closing the stream ends the data. */
+  OutputStream copyOut(int columns, Format format);
+
+  /** Drops the connection. Any thread may call this. */
+  void disconnect();
+}

@@ -1,0 +1,99 @@
+package dev.lanternfish.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A message from the client, read field by field. */
+record Message(char type, ByteBuffer body) {
+  /** The type of a start-up message, which has none on the wire. */
+  static final char STARTUP = 0;
+
+  static Message read(DataInputStream in, int maxBytes) throws IOException {
+    return readBody((char) in.readUnsignedByte(), in, maxBytes);
+  }
+
+  static Message readBody(char type, DataInputStream in, int maxBytes) throws IOException {
+    int length = in.readInt() - Integer.BYTES;
+    if (length < 0) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
+    }
+    if (length > maxBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of " + length + " bytes is over the limit of " + maxBytes);
+    }
+    // Allocates as the bytes arrive, so a false length costs nothing.
+    byte[] body = in.readNBytes(length);
+    if (body.length < length) {
+      throw new EOFException();
+    }
+    return new Message(type, ByteBuffer.wrap(body));
+  }
+
+  char character() {
+    return (char) require(1).get();
+  }
+
+  int unsignedShort() {
+    return Short.toUnsignedInt(require(Short.BYTES).getShort());
+  }
+
+  int integer() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  /** A string that ends with a zero byte. */
+  String string() {
+    int length = 0;
+    while (require(length + 1).get(body.position() + length) != 0) {
+      length++;
+    }
+    String text = text(length);
+    body.get();
+    return text;
+  }
+
+  String text(int length) {
+    try {
+      return UTF_8.newDecoder().decode(bytes(length).toByteBuffer()).toString();
+    } catch (CharacterCodingException e) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", e);
+    }
+  }
+
+  Slice bytes(int length) {
+    Slice bytes = Slices.wrappedBuffer(require(length).array(), body.position(), length);
+    body.position(body.position() + length);
+    return bytes;
+  }
+
+  /** A list that starts with its length. */
+  <T> List<T> list(Supplier<T> element) {
+    int count = unsignedShort();
+    List<T> elements = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      elements.add(element.get());
+    }
+    return elements;
+  }
+
+  private ByteBuffer require(int bytes) {
+    if (bytes < 0 || body.remaining() < bytes) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
+    }
+    return body;
+  }
+}

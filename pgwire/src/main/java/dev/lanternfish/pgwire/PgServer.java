@@ -1,0 +1,153 @@
+package dev.lanternfish.pgwire;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import io.micrometer.core.instrument.Metrics;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import jdk.net.ExtendedSocketOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the PostgreSQL protocol, with two virtual threads for each connection. */
+public final class PgServer implements AutoCloseable {
+  public static final int MAX_CONNECTIONS = 2000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
+  // Room for the cancel requests of a full server, and for telling others that it is full.
+  private static final int SPARE_SOCKETS = 500;
+
+  private final ServerSocket listener;
+  private final SSLContext tls;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Semaphore sessions = new Semaphore(MAX_CONNECTIONS);
+
+  /** Takes the port. Clients wait until {@link #serve} is called. */
+  public PgServer(InetSocketAddress address, SSLContext tls) {
+    this.tls = tls;
+    try {
+      listener = new ServerSocket(address.getPort(), SPARE_SOCKETS, address.getAddress());
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.SYSTEM_ERROR,
+          "cannot serve SQL on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
+          e);
+    }
+    Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
+  }
+
+  public int port() {
+    return listener.getLocalPort();
+  }
+
+  public void serve(Backend backend) {
+    Thread.ofVirtual().name("pgwire-accept").start(() -> acceptAll(backend));
+  }
+
+  @Override
+  public void close() {
+    closeQuietly(listener);
+    sockets.forEach(PgServer::closeQuietly);
+  }
+
+  private void acceptAll(Backend backend) {
+    while (!listener.isClosed()) {
+      try {
+        Socket socket = listener.accept();
+        if (sockets.size() >= MAX_CONNECTIONS + SPARE_SOCKETS) {
+          socket.close();
+        } else {
+          sockets.add(socket);
+          Thread.ofVirtual().name("pgwire-session").start(() -> handle(socket, backend));
+        }
+      } catch (IOException e) {
+        if (!listener.isClosed()) {
+          LOG.warn("Cannot accept a SQL connection: {}", e.toString());
+          Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY);
+        }
+      }
+    }
+  }
+
+  private void handle(Socket socket, Backend backend) {
+    try (socket) {
+      configure(socket);
+      var loggedIn = new CompletableFuture<Boolean>();
+      loggedIn
+          .completeOnTimeout(false, LOGIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .thenAccept(
+              inTime -> {
+                if (!inTime) {
+                  closeQuietly(socket);
+                }
+              });
+      Optional<Handshake.Login> login = new Handshake(socket, tls, backend).run();
+      loggedIn.complete(true);
+      if (login.isPresent()) {
+        admit(login.get(), socket, backend);
+      }
+    } catch (IOException | SqlException e) {
+      LOG.debug("A SQL connection ended: {}", e.toString());
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  /** Probes a silent client, so that one whose machine or network died is noticed in 30 s. */
+  private static void configure(Socket socket) throws IOException {
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 10);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 5);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 4);
+  }
+
+  private void admit(Handshake.Login login, Socket socket, Backend backend) {
+    if (!sessions.tryAcquire()) {
+      login
+          .out()
+          .fatal(
+              new SqlException(
+                  SqlState.TOO_MANY_CONNECTIONS,
+                  "this coordinator already has " + MAX_CONNECTIONS + " connections"));
+      return;
+    }
+    var gone = new CompletableFuture<Boolean>();
+    try (var inbox = new Inbox(login.in(), () -> gone.complete(true))) {
+      var client = new WireClient(inbox, login.out(), () -> closeQuietly(socket));
+      try (Session session =
+          backend.open(login.user(), login.database(), login.settings(), client)) {
+        gone.thenRun(session::abandon);
+        new Conversation(session, inbox, login.out(), client).run();
+      } catch (SqlException e) {
+        login.out().fatal(e);
+      }
+    } finally {
+      sessions.release();
+    }
+  }
+
+  private static void closeQuietly(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("Cannot close a socket: {}", e.toString());
+    }
+  }
+}
