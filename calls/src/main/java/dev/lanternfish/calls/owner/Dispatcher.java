@@ -94,6 +94,9 @@ final class Dispatcher {
 
   void forget(Site site) {
     sites.remove(site);
+    if (sites.isEmpty()) {
+      paths.values().forEach(ModelPath::forgetFailures);
+    }
   }
 
   void offer(Site site) {

@@ -43,6 +43,10 @@ final class ModelPath {
     if (sentAt - goodAttemptSentAt > 0) {
       goodAttemptSentAt = sentAt;
     }
+    forgetFailures();
+  }
+
+  void forgetFailures() {
     failuresInARow = 0;
     inDoubt = false;
     outage = null;
