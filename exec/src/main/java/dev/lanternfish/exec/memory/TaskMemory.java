@@ -40,6 +40,10 @@ public final class TaskMemory implements AutoCloseable {
     return pool.hasRoomToSpare(statement, calling, more);
   }
 
+  public long poolBytes() {
+    return pool.capacity();
+  }
+
   public long bytes() {
     synchronized (pool) {
       return bytes;

@@ -14,8 +14,14 @@ import java.util.List;
 public interface TaskPlanner {
   TaskContext task();
 
+  /** How many drivers a pipeline may have. */
+  int drivers();
+
   /** The pipeline that puts out a node's rows. */
   Pipeline plan(PlanNode node);
+
+  /** All the rows, in one new driver, behind a buffer that is bounded in bytes. */
+  Pipeline buffer(Pipeline input);
 
   /** All the rows, in one driver. */
   Pipeline gather(Pipeline input);

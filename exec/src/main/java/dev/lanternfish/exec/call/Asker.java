@@ -1,0 +1,78 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelCaller;
+import io.trino.spi.Page;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Copies rows out of their page and makes their calls for one step. */
+final class Asker {
+  /** The row, its futures and callbacks, and the caller's record of each call. */
+  private static final int OVERHEAD_BYTES = 320;
+
+  private static final int BYTES_PER_TOKEN = 4;
+
+  /** Makes a call's cost count for something when the model has no prices. */
+  private static final double UNPRICED_TOKEN_COST = 1e-9;
+
+  private final ModelCaller caller;
+  private final Route route;
+  private final Inbox inbox;
+  private final SplittableRandom samples =
+      new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+
+  Asker(ModelCaller caller, Route route, Inbox inbox) {
+    this.caller = caller;
+    this.route = route;
+    this.inbox = inbox;
+  }
+
+  /** Sends rows to a stop, and returns by how many bytes they grew. */
+  long ask(Route.Stop stop, Page wide, List<WaitingRow> rows) {
+    List<Question> questions = stop.questions();
+    List<List<@Nullable List<Object>>> arguments =
+        questions.stream().map(question -> question.argumentsOf(wide)).toList();
+    long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
+    long growth = 0;
+    double cost = 0;
+    for (int position = 0; position < rows.size(); position++) {
+      WaitingRow row = rows.get(position);
+      row.stop = stop;
+      row.carried = stop.codec().encode(wide, position);
+      row.answers = new Answer[questions.size()];
+      long bytes = fixedBytes + row.carried.length;
+      int calls = 0;
+      for (List<@Nullable List<Object>> byRow : arguments) {
+        calls += byRow.get(position) == null ? 0 : 1;
+      }
+      inbox.expect(row, calls);
+      for (int i = 0; i < questions.size(); i++) {
+        List<Object> values = arguments.get(i).get(position);
+        if (values != null) {
+          long textBytes = AnswerRoom.sizeOf(values.getFirst());
+          bytes += textBytes;
+          cost += cost(questions.get(i).site().model(), textBytes / BYTES_PER_TOKEN);
+          send(row, i, questions.get(i), values);
+        }
+      }
+      growth += bytes - row.bytes;
+      row.bytes = bytes;
+    }
+    route.order().asked(stop.step(), rows.size(), cost);
+    return growth;
+  }
+
+  private void send(WaitingRow row, int index, Question question, List<Object> arguments) {
+    caller
+        .ask(question.site(), arguments, samples.nextLong())
+        .whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
+  }
+
+  private static double cost(Model model, long tokens) {
+    return model.cost(tokens, 0) + tokens * UNPRICED_TOKEN_COST;
+  }
+}

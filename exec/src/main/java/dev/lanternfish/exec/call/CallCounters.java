@@ -1,0 +1,37 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.model.Answer;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a task's call operators have done so far. Any thread may read it. */
+public final class CallCounters {
+  private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
+  private final AtomicLong receivedRows = new AtomicLong();
+  private final AtomicLong decidedRows = new AtomicLong();
+
+  /** The answers that became NULL, by reason. */
+  public synchronized Map<Answer.Reason, Long> failedRows() {
+    return Map.copyOf(failedRows);
+  }
+
+  /** The share of the rows received that no longer wait. */
+  public double decidedShare() {
+    long decided = decidedRows.get();
+    long received = receivedRows.get();
+    return received == 0 ? 1 : (double) decided / received;
+  }
+
+  synchronized void failed(Answer.Reason reason) {
+    failedRows.merge(reason, 1L, Long::sum);
+  }
+
+  void received(int rows) {
+    receivedRows.addAndGet(rows);
+  }
+
+  void decided(int rows) {
+    decidedRows.addAndGet(rows);
+  }
+}

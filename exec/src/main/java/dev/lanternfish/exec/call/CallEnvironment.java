@@ -1,0 +1,21 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.plan.ModelCall;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * What a task's call operators need from outside.
+ *
+ * @param callers gives each operator a caller, which it closes
+ * @param tasks how many tasks run the same fragment, and so share its work
+ * @param slack how many rows more than are wanted a model predicate may have undecided
+ * @param demand how many of a node's rows the client has asked for
+ */
+public record CallEnvironment(
+    Supplier<ModelCaller> callers,
+    int tasks,
+    long slack,
+    Function<ModelCall, Demand> demand,
+    CallCounters counters) {}

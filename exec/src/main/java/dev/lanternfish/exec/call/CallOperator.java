@@ -1,0 +1,296 @@
+package dev.lanternfish.exec.call;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.plan.ModelCall;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes rows through a {@link ModelCall}'s steps.
+ *
+ * <p>A row starts only if the window, the memory budget and the rows still wanted all allow it, and
+ * only while the next operator wants output. So a stalled gateway or reader stops the asking, and
+ * through the buffer before this operator, the scan.
+ */
+final class CallOperator implements Operator {
+  static final long MINIMUM_BYTES = 512 << 10;
+  static final int PAGE_ROWS = 4096;
+  static final long PAGE_BYTES = 1 << 20;
+
+  /** Of the node's pool. It leaves other statements' calls room beside a job's. */
+  private static final double MAX_POOL_SHARE = 0.25;
+
+  /** Where predicates can swap, this many sub-batches show their costs before the rest start. */
+  private static final int TRIAL_SUB_BATCHES = 4;
+
+  private static final BitSet NO_STEPS = new BitSet();
+
+  private final ModelCall node;
+  private final ModelSettings settings;
+  private final ModelCaller caller;
+  private final CallCounters counters;
+  private final Demand demand;
+  private final long slack;
+  private final Reservation memory;
+  private final long maxBytes;
+  private final Route route;
+  private final Inbox inbox = new Inbox();
+  private final Asker asker;
+  private final AskWindow window;
+  private final Exit exit;
+
+  private @Nullable Page input;
+  private int inputPosition;
+  private boolean inputEnded;
+  private long startedRows;
+  private long waitingRows;
+  private long droppedRows;
+  private long outputRows;
+  private long waitingBytes;
+  private long bytesPerRow;
+  private boolean working;
+  private CompletableFuture<?> blocked = NOT_BLOCKED;
+  private CompletableFuture<?> nextRaise = NOT_BLOCKED;
+
+  CallOperator(OperatorContext context, ModelCall node, Demand demand, CallEnvironment environment) {
+    this.node = node;
+    this.demand = demand;
+    settings = context.statement().models();
+    counters = environment.counters();
+    slack = node.steps().stream().anyMatch(step -> step.keep() != null) ? environment.slack() : 0;
+    memory = context.memory();
+    maxBytes = Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
+    route = new Route(node, context.statement());
+    double rate = AskWindow.rowsPerSecond(node.asks());
+    double firstRows = rate / environment.tasks();
+    if (route.order().hasChoice()) {
+      firstRows = Math.min(firstRows, (double) TRIAL_SUB_BATCHES * settings.subBatch());
+    }
+    window = new AskWindow(firstRows, settings.subBatch(), rate);
+    exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
+    caller = environment.callers().get();
+    asker = new Asker(caller, route, inbox);
+  }
+
+  @Override
+  public boolean needsInput() {
+    inbox.check();
+    return input == null;
+  }
+
+  @Override
+  public void addInput(Page page) {
+    input = page;
+    inputPosition = 0;
+    counters.received(page.getPositionCount());
+  }
+
+  @Override
+  public void finish() {
+    inputEnded = true;
+  }
+
+  @Override
+  public @Nullable Page getOutput() {
+    inbox.check();
+    if (nextRaise.isDone()) {
+      nextRaise = demand.nextRaise();
+      nextRaise.thenRun(inbox::wake);
+    }
+    CompletableFuture<?> ready = inbox.ready();
+    working = judgeAnswered() | startRows();
+    long allowed = wantedRows() - outputRows;
+    Page page = allowed > 0 ? exit.take(allowed) : null;
+    outputRows += page == null ? 0 : page.getPositionCount();
+    memory.forceResize(heldBytes());
+    blocked = ready;
+    return page;
+  }
+
+  private long wantedRows() {
+    return Math.min(node.limit(), demand.rows());
+  }
+
+  private long heldBytes() {
+    return waitingBytes + exit.bytes() + (input == null ? 0 : input.getRetainedSizeInBytes());
+  }
+
+  private boolean startRows() {
+    Page page = input;
+    if (page == null) {
+      return false;
+    }
+    int count = admit(page);
+    if (count == 0) {
+      return false;
+    }
+    List<WaitingRow> rows = Stream.generate(WaitingRow::new).limit(count).toList();
+    rows.forEach(exit::enter);
+    startedRows += count;
+    waitingRows += count;
+    long before = waitingBytes;
+    moveOn(NO_STEPS, route.widen(page.getRegion(inputPosition, count)), rows);
+    bytesPerRow = (waitingBytes - before) / count;
+    inputPosition += count;
+    if (inputPosition == page.getPositionCount()) {
+      input = null;
+    }
+    return true;
+  }
+
+  /** How many rows may start now. Room for them and their answers is then reserved. */
+  private int admit(Page page) {
+    long credits = LongMath.saturatedAdd(wantedRows(), slack) - (startedRows - droppedRows);
+    long wish = Math.min(credits, page.getPositionCount() - inputPosition);
+    long room = window.rows() - waitingRows;
+    long rowBytes =
+        Math.max(bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
+    int subBatch = settings.subBatch();
+    // The first sub-batch shows how large the arguments are.
+    long most = startedRows == 0 ? subBatch : Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
+    long count = Math.min(Math.min(wish, most), room >= wish ? room : room - room % subBatch);
+    long held = heldBytes();
+    for (; count > 0; count /= 2) {
+      long needed = held + count * rowBytes;
+      // An operator that holds no row always takes one, or a large text would never be asked about.
+      boolean withinMinimum = waitingBytes + exit.bytes() + count * rowBytes <= MINIMUM_BYTES;
+      if (withinMinimum
+          || (count == 1 && waitingRows == 0 && exit.isEmpty())
+          || (needed <= maxBytes && memory.tryResize(needed))) {
+        return (int) count;
+      }
+    }
+    return 0;
+  }
+
+  private boolean judgeAnswered() {
+    List<WaitingRow> answered = inbox.take(PAGE_ROWS, PAGE_BYTES);
+    if (answered.isEmpty()) {
+      return false;
+    }
+    long waitedRows = waitingRows;
+    int answers = 0;
+    Map<Route.Stop, List<WaitingRow>> byStop = new IdentityHashMap<>();
+    for (WaitingRow row : answered) {
+      answers += applyErrorPolicy(row) ? 1 : 0;
+      byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
+    }
+    byStop.forEach(this::judge);
+    window.answered(answers, waitedRows, caller.queueMillis());
+    return true;
+  }
+
+  /** Returns whether the row made any call. */
+  private boolean applyErrorPolicy(WaitingRow row) {
+    boolean called = false;
+    for (int i = 0; i < row.answers.length; i++) {
+      called |= row.answers[i] != null;
+      if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
+        continue;
+      }
+      if (settings.errorPolicy() == ModelSettings.ErrorPolicy.NULL) {
+        counters.failed(failure.reason());
+        continue;
+      }
+      row.failure =
+          new SqlException(
+              SqlState.EXTERNAL_ROUTINE_EXCEPTION,
+              "%s failed for a row: %s (SET model_error_policy = 'null' gives NULL for such rows)"
+                  .formatted(
+                      requireNonNull(row.stop).questions().get(i).site().function().sqlName(),
+                      Question.describe(failure)));
+      if (!node.keepOrder()) {
+        throw row.failure;
+      }
+    }
+    return called;
+  }
+
+  private void judge(Route.Stop stop, List<WaitingRow> answered) {
+    List<WaitingRow> rows = answered.stream().filter(row -> row.failure == null).toList();
+    if (rows.isEmpty()) {
+      return;
+    }
+    Page wide = route.rebuild(stop, rows);
+    if (stop.keep() == null) {
+      moveOn(stop.done(), wide, rows);
+      return;
+    }
+    int[] kept = stop.keep().select(wide);
+    List<WaitingRow> dropped = new ArrayList<>(rows.size() - kept.length);
+    for (int position = 0, next = 0; position < rows.size(); position++) {
+      if (next < kept.length && kept[next] == position) {
+        next++;
+      } else {
+        dropped.add(rows.get(position));
+      }
+    }
+    route.order().judged(stop.step(), rows.size(), dropped.size());
+    droppedRows += dropped.size();
+    decide(dropped, WaitingRow.Fate.DROPPED);
+    if (kept.length > 0) {
+      moveOn(
+          stop.done(),
+          wide.copyPositions(kept, 0, kept.length),
+          Arrays.stream(kept).mapToObj(rows::get).toList());
+    }
+  }
+
+  private void moveOn(BitSet done, Page wide, List<WaitingRow> rows) {
+    Route.Stop stop = route.next(done);
+    if (stop == null) {
+      decide(rows, WaitingRow.Fate.KEPT);
+      exit.keep(wide, rows);
+    } else {
+      waitingBytes += asker.ask(stop, wide, rows);
+    }
+  }
+
+  private void decide(List<WaitingRow> rows, WaitingRow.Fate fate) {
+    for (WaitingRow row : rows) {
+      waitingBytes -= row.bytes;
+      row.decide(fate);
+    }
+    waitingRows -= rows.size();
+    counters.decided(rows.size());
+  }
+
+  @Override
+  public boolean isWorking() {
+    return working;
+  }
+
+  @Override
+  public CompletableFuture<?> blocked() {
+    return blocked;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return outputRows == node.limit()
+        || (inputEnded && input == null && waitingRows == 0 && exit.isEmpty());
+  }
+
+  @Override
+  public void close() {
+    caller.close();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.pipeline.Pipeline;
+import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Plans a {@link ModelCall}: a bounded buffer ends the local pipeline, and a call pipeline starts. */
+public final class CallOperators implements OperatorPlanner {
+  private final CallEnvironment environment;
+
+  public CallOperators(CallEnvironment environment) {
+    this.environment = environment;
+  }
+
+  @Override
+  public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
+    if (!(node instanceof ModelCall call)) {
+      return Optional.empty();
+    }
+    Pipeline pipeline = planner.buffer(planner.plan(call.input()));
+    Demand demand = environment.demand().apply(call);
+    boolean bounded = call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
+    for (ModelCall phase : bounded ? phases(call) : List.of(call)) {
+      pipeline.then(
+          CallOperator.MINIMUM_BYTES,
+          context -> new CallOperator(context, phase, demand, environment));
+    }
+    return Optional.of(pipeline);
+  }
+
+  /**
+   * Predicates may look at a few more rows than are wanted, but later steps must pay only for the
+   * rows that leave. So they get an operator each.
+   */
+  private static List<ModelCall> phases(ModelCall call) {
+    List<ModelCall.Step> steps = call.steps();
+    int cut = steps.size();
+    while (cut > 0 && steps.get(cut - 1).keep() == null) {
+      cut--;
+    }
+    if (cut == 0 || cut == steps.size()) {
+      return List.of(call);
+    }
+    List<ModelCall.Step> later = steps.subList(cut, steps.size());
+    int columns =
+        call.wideTypes().size() - 2 * later.stream().mapToInt(step -> step.asks().size()).sum();
+    ModelCall predicates =
+        new ModelCall(
+            call.input(),
+            steps.subList(0, cut),
+            IntStream.range(0, columns).boxed().toList(),
+            call.keepOrder(),
+            call.limit());
+    return List.of(
+        predicates, new ModelCall(predicates, later, call.outputs(), call.keepOrder(), call.limit()));
+  }
+}

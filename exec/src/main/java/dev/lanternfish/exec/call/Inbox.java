@@ -1,0 +1,88 @@
+package dev.lanternfish.exec.call;
+
+import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.exec.Signal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Where network threads leave answers, and the driver picks up the rows that have all theirs. */
+final class Inbox {
+  /** With many calls open, waking the driver for each answer would cost more than the answer. */
+  private static final int BUSY_CALLS = 256;
+
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(10, MILLISECONDS, Runnable::run);
+
+  private final ArrayDeque<WaitingRow> complete = new ArrayDeque<>();
+  private final Signal arrived = new Signal();
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private int openCalls;
+
+  /** Takes a row that is about to make this many calls, perhaps none. */
+  synchronized void expect(WaitingRow row, int calls) {
+    row.openCalls = calls;
+    openCalls += calls;
+    if (calls == 0) {
+      complete.add(row);
+    }
+  }
+
+  void deliver(WaitingRow row, int question, @Nullable Answer answer, @Nullable Throwable error) {
+    if (error != null) {
+      failure.completeExceptionally(error);
+      arrived.fire();
+      return;
+    }
+    boolean busy;
+    synchronized (this) {
+      row.answers[question] = answer;
+      busy = --openCalls >= BUSY_CALLS;
+      if (--row.openCalls > 0) {
+        return;
+      }
+      complete.add(row);
+      if (complete.size() > 1) {
+        return;
+      }
+    }
+    if (busy) {
+      AFTER_A_PAUSE.execute(arrived::fire);
+    } else {
+      arrived.fire();
+    }
+  }
+
+  /** Takes complete rows up to either bound, and at least one if there is any. */
+  synchronized List<WaitingRow> take(int maxRows, long maxBytes) {
+    List<WaitingRow> rows = new ArrayList<>(Math.min(maxRows, complete.size()));
+    for (long bytes = 0; bytes < maxBytes && rows.size() < maxRows && !complete.isEmpty(); ) {
+      rows.add(complete.remove());
+      bytes += rows.getLast().bytes;
+    }
+    return rows;
+  }
+
+  /** Throws what a call failed the whole statement with, if any has. */
+  void check() {
+    if (failure.isDone()) {
+      throw SqlException.from(failure.exceptionNow());
+    }
+  }
+
+  /** Done if there are rows to take. */
+  synchronized CompletableFuture<Void> ready() {
+    return complete.isEmpty() ? arrived.next() : NOT_BLOCKED;
+  }
+
+  void wake() {
+    arrived.fire();
+  }
+}

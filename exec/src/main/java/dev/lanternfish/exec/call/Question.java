@@ -1,0 +1,105 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.Evaluator;
+import dev.lanternfish.plan.Ask;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One ask, compiled: which rows need it and with what arguments, and its columns of answers. */
+final class Question {
+  private final CallSite site;
+  private final int column;
+  private final @Nullable Evaluator guard;
+  private final List<Evaluator> arguments;
+  private final List<SqlType> types;
+  private final AnswerRoom room;
+
+  /**
+   * @param column where its answer goes in the wide row; the reason for a failure is next
+   */
+  Question(Ask ask, int column, StatementContext statement) {
+    this.site = ask.site();
+    this.column = column;
+    this.guard = ask.guard() == null ? null : Evaluator.compile(ask.guard(), statement);
+    this.arguments = ask.arguments().stream().map(each -> Evaluator.compile(each, statement)).toList();
+    this.types = ask.arguments().stream().map(Expr::type).toList();
+    this.room = new AnswerRoom(site);
+  }
+
+  CallSite site() {
+    return site;
+  }
+
+  AnswerRoom room() {
+    return room;
+  }
+
+  /** For each row its arguments, which share no memory with the page, or null for no call. */
+  List<@Nullable List<Object>> argumentsOf(Page wide) {
+    int rows = wide.getPositionCount();
+    List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows, null));
+    int[] positions = guard == null ? IntStream.range(0, rows).toArray() : guard.select(wide);
+    if (positions.length == 0) {
+      return byRow;
+    }
+    Page guarded = positions.length == rows ? wide : wide.getPositions(positions, 0, positions.length);
+    Block[] blocks = arguments.stream().map(each -> each.evaluate(guarded)).toArray(Block[]::new);
+    @Nullable Object[] previous = new Object[blocks.length];
+    for (int row = 0; row < positions.length; row++) {
+      @Nullable Object[] values = new Object[blocks.length];
+      boolean complete = true;
+      for (int i = 0; i < blocks.length; i++) {
+        boolean repeats = row > 0 && blocks[i] instanceof RunLengthEncodedBlock;
+        values[i] = repeats ? previous[i] : read(i, blocks[i], row);
+        complete &= values[i] != null;
+      }
+      previous = values;
+      if (complete) {
+        byRow.set(positions[row], Arrays.asList(values));
+      }
+    }
+    return byRow;
+  }
+
+  private @Nullable Object read(int argument, Block block, int position) {
+    SqlType type = types.get(argument);
+    return argument == 0 && type.layout() == Layout.BYTES && !block.isNull(position)
+        ? type.blockType().getSlice(block, position).copy()
+        : Values.read(type, block, position);
+  }
+
+  /** Sets this ask's two columns of a wide page. A row that made no call has a null answer. */
+  void fill(Block[] wide, List<@Nullable Answer> answers) {
+    List<@Nullable Object> values = new ArrayList<>(answers.size());
+    List<@Nullable String> reasons = new ArrayList<>(answers.size());
+    for (Answer answer : answers) {
+      Object value = answer instanceof Answer.Value found ? found.value() : null;
+      if (value != null) {
+        room.observe(AnswerRoom.sizeOf(value));
+      }
+      values.add(value);
+      reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : null);
+    }
+    wide[column] = Values.block(site.function().resultType(), values);
+    wide[column + 1] = Values.block(SqlType.TEXT, reasons);
+  }
+
+  static String describe(Answer.RowFailure failure) {
+    return failure.reason().name().toLowerCase(Locale.ROOT) + ": " + failure.message();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.page.RowCodec;
+import dev.lanternfish.expr.Evaluator;
+import dev.lanternfish.plan.Ask;
+import dev.lanternfish.plan.ModelCall;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A call node's steps, compiled, and what a row must carry with it to each. */
+final class Route {
+  /**
+   * One step, as met by rows that have done a given set of others.
+   *
+   * @param done the steps that a row has done once it leaves
+   * @param carried the columns of the wide row that the codec keeps while a row waits
+   */
+  record Stop(
+      int step,
+      List<Question> questions,
+      @Nullable Evaluator keep,
+      BitSet done,
+      List<Integer> carried,
+      RowCodec codec) {}
+
+  private record Key(BitSet done, int step) {}
+
+  private final ModelCall node;
+  private final List<SqlType> wideTypes;
+  private final int inputColumns;
+  private final StepOrder order;
+  private final List<List<Question>> questions = new ArrayList<>();
+  private final List<@Nullable Evaluator> keeps = new ArrayList<>();
+  private final List<Integer> firstColumns = new ArrayList<>();
+  private final List<Block> nulls;
+  private final Map<Key, Stop> stops = new HashMap<>();
+
+  Route(ModelCall node, StatementContext statement) {
+    this.node = node;
+    wideTypes = node.wideTypes();
+    inputColumns = node.input().types().size();
+    order = new StepOrder(node);
+    nulls = wideTypes.stream().<Block>map(type -> type.blockType().createNullBlock()).toList();
+    int column = inputColumns;
+    for (ModelCall.Step step : node.steps()) {
+      firstColumns.add(column);
+      List<Question> compiled = new ArrayList<>();
+      for (Ask ask : step.asks()) {
+        compiled.add(new Question(ask, column, statement));
+        column += 2;
+      }
+      questions.add(compiled);
+      keeps.add(step.keep() == null ? null : Evaluator.compile(step.keep(), statement));
+    }
+    firstColumns.add(column);
+  }
+
+  StepOrder order() {
+    return order;
+  }
+
+  /** The room for every answer that one row may get. */
+  long answerBytes() {
+    return questions.stream().flatMap(List::stream).mapToLong(each -> each.room().bytes()).sum();
+  }
+
+  /** Where rows go after these steps, or null if they have done all. */
+  @Nullable Stop next(BitSet done) {
+    if (done.cardinality() == questions.size()) {
+      return null;
+    }
+    return stops.computeIfAbsent(new Key(done, order.next(done)), this::stop);
+  }
+
+  private Stop stop(Key key) {
+    BitSet known = new BitSet();
+    known.set(0, inputColumns);
+    key.done().stream().forEach(step -> known.set(firstColumns.get(step), firstColumns.get(step + 1)));
+    BitSet done = (BitSet) key.done().clone();
+    done.set(key.step());
+    BitSet live = order.readAfter(done);
+    live.or(order.readToJudge(key.step()));
+    node.outputs().forEach(live::set);
+    live.and(known);
+    List<Integer> carried = live.stream().boxed().toList();
+    return new Stop(
+        key.step(),
+        questions.get(key.step()),
+        keeps.get(key.step()),
+        done,
+        carried,
+        new RowCodec(wideTypes, carried));
+  }
+
+  /** Input rows as wide rows, with no answers yet. */
+  Page widen(Page input) {
+    Block[] wide = allNull(input.getPositionCount());
+    for (int column = 0; column < inputColumns; column++) {
+      wide[column] = input.getBlock(column);
+    }
+    return new Page(input.getPositionCount(), wide);
+  }
+
+  /** Rows that have all their answers at a stop, as wide rows. Columns left behind are NULL. */
+  Page rebuild(Stop stop, List<WaitingRow> rows) {
+    Block[] wide = allNull(rows.size());
+    Block[] carried = stop.codec().decode(rows.stream().map(row -> row.carried).toList());
+    for (int i = 0; i < carried.length; i++) {
+      wide[stop.carried().get(i)] = carried[i];
+    }
+    IntStream.range(0, stop.questions().size())
+        .forEach(i -> stop.questions().get(i).fill(wide, rows.stream().map(row -> row.answers[i]).toList()));
+    return new Page(rows.size(), wide);
+  }
+
+  private Block[] allNull(int rows) {
+    return nulls.stream().map(value -> RunLengthEncodedBlock.create(value, rows)).toArray(Block[]::new);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Answer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row inside the call operator. Each call's callback holds the row itself, so an answer has no
+ * way to reach another.
+ */
+final class WaitingRow {
+  private static final byte[] NO_COLUMNS = {};
+  private static final @Nullable Answer[] NO_ANSWERS = {};
+
+  enum Fate {
+    UNDECIDED,
+    KEPT,
+    DROPPED
+  }
+
+  Fate fate = Fate.UNDECIDED;
+  Route.@Nullable Stop stop;
+
+  /** The columns that it needs at its stop, or once it is kept, those to put out. */
+  byte[] carried = NO_COLUMNS;
+
+  /** What it counts for in the operator's reservation. */
+  long bytes;
+
+  /** Fails the statement, if rows leave in order and this one's turn comes. */
+  @Nullable SqlException failure;
+
+  // Guarded by the inbox while a call is open.
+  @Nullable Answer[] answers = NO_ANSWERS;
+  int openCalls;
+
+  void decide(Fate decided) {
+    fate = decided;
+    carried = NO_COLUMNS;
+    answers = NO_ANSWERS;
+  }
+}

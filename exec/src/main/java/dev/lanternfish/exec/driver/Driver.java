@@ -1,0 +1,153 @@
+package dev.lanternfish.exec.driver;
+
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.pipeline.Pipeline;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One copy of a pipeline. It moves pages from each operator to the next, one thread at a time. */
+final class Driver {
+  private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
+  enum Turn {
+    RUNNABLE,
+    BLOCKED,
+    FINISHED
+  }
+
+  private static final class Link {
+    final Operator operator;
+    final OperatorContext context;
+    final int node;
+    boolean toldToFinish;
+    @Nullable CompletableFuture<?> lastBlocked;
+
+    Link(Operator operator, OperatorContext context, int node) {
+      this.operator = operator;
+      this.context = context;
+      this.node = node;
+    }
+  }
+
+  private final List<Link> links = new ArrayList<>();
+  private final AtomicLongArray rowsByNode;
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final String statement;
+  private volatile boolean stopped;
+
+  /** The links before this one are closed. */
+  private int first;
+
+  Driver(Pipeline pipeline, int index, TaskContext task, AtomicLongArray rowsByNode) {
+    this.rowsByNode = rowsByNode;
+    this.statement = task.statement().id();
+    for (Pipeline.Step step : pipeline.steps()) {
+      OperatorContext context = new OperatorContext(task, index, step.minimumBytes());
+      links.add(new Link(step.create().apply(context), context, step.node()));
+    }
+  }
+
+  String statement() {
+    return statement;
+  }
+
+  CompletableFuture<Void> done() {
+    return done;
+  }
+
+  /** Any thread may ask. The operators are closed at the driver's next turn. */
+  void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Runs until the deadline, the end, or a wait.
+   *
+   * @param wake called when something that the driver waits for has happened
+   */
+  Turn run(long deadlineNanos, Runnable wake) {
+    try {
+      while (!stopped && !links.getLast().operator.isFinished()) {
+        if (!movePages() && mustWait(wake)) {
+          return Turn.BLOCKED;
+        }
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          return Turn.RUNNABLE;
+        }
+      }
+      closeBefore(links.size());
+      done.complete(null);
+    } catch (Throwable failure) {
+      // First, so that the task has failed before a closed sink can look like the end of the rows.
+      done.completeExceptionally(failure);
+      closeBefore(links.size());
+    }
+    return Turn.FINISHED;
+  }
+
+  private boolean movePages() {
+    boolean moved = false;
+    for (int i = first; i < links.size(); i++) {
+      Link link = links.get(i);
+      Link next = i + 1 < links.size() ? links.get(i + 1) : null;
+      if (!link.operator.isFinished() && (next == null || next.operator.needsInput())) {
+        Page page = link.operator.getOutput();
+        if (page != null && next != null && page.getPositionCount() > 0) {
+          if (link.node >= 0) {
+            rowsByNode.addAndGet(link.node, page.getPositionCount());
+          }
+          next.operator.addInput(page);
+        }
+        moved |= page != null || link.operator.isWorking();
+      }
+      if (link.operator.isFinished()) {
+        closeBefore(i + 1 == links.size() ? i : i + 1);
+        if (next != null && !next.toldToFinish) {
+          next.toldToFinish = true;
+          next.operator.finish();
+        }
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  /** A wait that has ended since the last look earns another turn, so no wake-up is lost. */
+  private boolean mustWait(Runnable wake) {
+    boolean waiting = false;
+    boolean released = false;
+    for (Link link : links.subList(first, links.size())) {
+      CompletableFuture<?> blocked = link.operator.blocked();
+      boolean pending = !blocked.isDone();
+      if (blocked != link.lastBlocked) {
+        link.lastBlocked = blocked;
+        if (pending) {
+          blocked.whenComplete((_, _) -> wake.run());
+        } else {
+          released = true;
+        }
+      }
+      waiting |= pending;
+    }
+    return waiting && !released;
+  }
+
+  private void closeBefore(int end) {
+    for (; first < end; first++) {
+      Link link = links.get(first);
+      try (OperatorContext _ = link.context) {
+        link.operator.close();
+      } catch (RuntimeException e) {
+        LOG.warn("query {}: an operator failed to close", statement, e);
+      }
+    }
+  }
+}

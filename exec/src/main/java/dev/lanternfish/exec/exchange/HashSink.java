@@ -1,0 +1,136 @@
+package dev.lanternfish.exec.exchange;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.expr.RowHasher;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
+import io.trino.spi.block.Block;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each row to the inlet that its keys pick, gathered into pages of a useful size. */
+public final class HashSink extends ExchangeSink {
+  public static final long BUFFER_BYTES = 1 << 20;
+  private static final int BUFFER_ROWS = 1 << 16;
+
+  /** Rows that trickle in, as answers do, go on after this long. */
+  private static final long MAX_DELAY_MILLIS = 100;
+
+  /** The rows of one task all agree in what picked the task, so drivers must go by something else. */
+  public enum Level {
+    TASKS(0x9E3779B97F4A7C15L),
+    DRIVERS(0xC2B2AE3D27D4EB4FL);
+
+    private final long multiplier;
+
+    Level(long multiplier) {
+      this.multiplier = multiplier;
+    }
+  }
+
+  private final RowHasher hasher;
+  private final Level level;
+  private final Reservation memory;
+  private final List<PageBuilder> buffers;
+  private int bufferedRows;
+  private CompletableFuture<?> due = NOT_BLOCKED;
+
+  public HashSink(
+      List<? extends Inlet> inlets, List<SqlType> types, List<Integer> keys, Level level, Reservation memory) {
+    super(inlets);
+    this.hasher = new RowHasher(types, keys);
+    this.level = level;
+    this.memory = memory;
+    this.buffers =
+        Stream.generate(() -> new PageBuilder(types.stream().map(SqlType::blockType).toList()))
+            .limit(inlets.size())
+            .toList();
+  }
+
+  @Override
+  public void addInput(Page page) {
+    int rows = page.getPositionCount();
+    long[] hashes = hasher.hash(page);
+    int[] targets = new int[rows];
+    int[] starts = new int[inlets.size() + 1];
+    for (int row = 0; row < rows; row++) {
+      targets[row] = (int) Math.unsignedMultiplyHigh(hashes[row] * level.multiplier, inlets.size());
+      starts[targets[row] + 1]++;
+    }
+    for (int target = 0; target < inlets.size(); target++) {
+      starts[target + 1] += starts[target];
+    }
+    int[] byTarget = new int[rows];
+    int[] ends = starts.clone();
+    for (int row = 0; row < rows; row++) {
+      byTarget[ends[targets[row]]++] = row;
+    }
+    append(page, byTarget, starts);
+    if (bufferedRows == 0) {
+      due = new CompletableFuture<>().completeOnTimeout(null, MAX_DELAY_MILLIS, MILLISECONDS);
+    }
+    bufferedRows += rows;
+    long bufferedBytes = buffers.stream().mapToLong(PageBuilder::getSizeInBytes).sum();
+    memory.forceResize(bufferedBytes);
+    if (bufferedBytes >= BUFFER_BYTES || bufferedRows >= BUFFER_ROWS) {
+      flush();
+    }
+  }
+
+  private void append(Page page, int[] byTarget, int[] starts) {
+    int[] positions = new int[byTarget.length];
+    for (int target = 0; target < buffers.size(); target++) {
+      buffers.get(target).declarePositions(starts[target + 1] - starts[target]);
+    }
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      Block block = page.getBlock(column);
+      for (int i = 0; i < positions.length; i++) {
+        positions[i] = block.getUnderlyingValuePosition(byTarget[i]);
+      }
+      for (int target = 0; target < buffers.size(); target++) {
+        buffers
+            .get(target)
+            .getBlockBuilder(column)
+            .appendPositions(
+                block.getUnderlyingValueBlock(), positions, starts[target], starts[target + 1] - starts[target]);
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Page getOutput() {
+    if (bufferedRows > 0 && due.isDone()) {
+      flush();
+    }
+    return null;
+  }
+
+  private void flush() {
+    for (int target = 0; target < buffers.size(); target++) {
+      PageBuilder buffer = buffers.get(target);
+      if (!buffer.isEmpty()) {
+        inlets.get(target).add(buffer.build());
+        buffer.reset();
+      }
+    }
+    bufferedRows = 0;
+    due.cancel(false);
+    memory.forceResize(0);
+  }
+
+  @Override
+  public void finish() {
+    flush();
+    super.finish();
+  }
+
+  @Override
+  public CompletableFuture<?> blocked() {
+    return bufferedRows > 0 && super.blocked() == NOT_BLOCKED ? due : super.blocked();
+  }
+}
