@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,6 +20,11 @@ public record Fragment(int id, PlanNode root, Placement placement, Partitioning 
      * its own part of a hashed or spread input and all of a broadcast one.
      */
     WORKERS
+  }
+
+  /** In the order of the root's descendants. */
+  public List<RemoteSource> remoteSources() {
+    return root.descendants().filter(RemoteSource.class::isInstance).map(RemoteSource.class::cast).toList();
   }
 
   public Optional<Scan> scan() {

@@ -115,13 +115,12 @@ final class CallOperator implements Operator {
       nextRaise = demand.nextRaise();
       nextRaise.thenRun(inbox::wake);
     }
-    CompletableFuture<?> ready = inbox.ready();
-    working = judgeAnswered() | startRows();
+    blocked = inbox.ready();
     long allowed = wantedRows() - outputRows;
     Page page = allowed > 0 ? exit.take(allowed) : null;
     outputRows += page == null ? 0 : page.getPositionCount();
+    working = page == null && (judgeAnswered() | startRows());
     memory.forceResize(heldBytes());
-    blocked = ready;
     return page;
   }
 
@@ -234,7 +233,7 @@ final class CallOperator implements Operator {
       moveOn(stop.done(), wide, rows);
       return;
     }
-    int[] kept = stop.keep().select(wide);
+    int[] kept = stop.keep().select(wide).positions();
     List<WaitingRow> dropped = new ArrayList<>(rows.size() - kept.length);
     for (int position = 0, next = 0; position < rows.size(); position++) {
       if (next < kept.length && kept[next] == position) {

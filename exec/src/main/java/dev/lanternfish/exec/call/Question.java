@@ -7,7 +7,7 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.expr.Evaluator;
+
 import dev.lanternfish.plan.Ask;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
@@ -24,19 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Question {
   private final CallSite site;
   private final int column;
-  private final @Nullable Evaluator guard;
-  private final List<Evaluator> arguments;
+  private final Selector arguments;
   private final List<SqlType> types;
   private final AnswerRoom room;
 
   /**
    * @param column where its answer goes in the wide row; the reason for a failure is next
    */
-  Question(Ask ask, int column, StatementContext statement) {
+  Question(Ask ask, int column, int columns, StatementContext statement) {
     this.site = ask.site();
     this.column = column;
-    this.guard = ask.guard() == null ? null : Evaluator.compile(ask.guard(), statement);
-    this.arguments = ask.arguments().stream().map(each -> Evaluator.compile(each, statement)).toList();
+    this.arguments = new Selector(ask.guard(), ask.arguments(), columns, statement);
     this.types = ask.arguments().stream().map(Expr::type).toList();
     this.room = new AnswerRoom(site);
   }
@@ -53,12 +51,9 @@ final class Question {
   List<@Nullable List<Object>> argumentsOf(Page wide) {
     int rows = wide.getPositionCount();
     List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows, null));
-    int[] positions = guard == null ? IntStream.range(0, rows).toArray() : guard.select(wide);
-    if (positions.length == 0) {
-      return byRow;
-    }
-    Page guarded = positions.length == rows ? wide : wide.getPositions(positions, 0, positions.length);
-    Block[] blocks = arguments.stream().map(each -> each.evaluate(guarded)).toArray(Block[]::new);
+    Selector.Selected guarded = arguments.select(wide);
+    int[] positions = guarded.positions();
+    Block[] blocks = IntStream.range(0, types.size()).mapToObj(guarded.values()::getBlock).toArray(Block[]::new);
     @Nullable Object[] previous = new Object[blocks.length];
     for (int row = 0; row < positions.length; row++) {
       @Nullable Object[] values = new Object[blocks.length];

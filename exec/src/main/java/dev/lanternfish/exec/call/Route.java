@@ -3,7 +3,7 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowCodec;
-import dev.lanternfish.expr.Evaluator;
+
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.ModelCall;
 import io.trino.spi.Page;
@@ -28,7 +28,7 @@ final class Route {
   record Stop(
       int step,
       List<Question> questions,
-      @Nullable Evaluator keep,
+      @Nullable Selector keep,
       BitSet done,
       List<Integer> carried,
       RowCodec codec) {}
@@ -40,7 +40,7 @@ final class Route {
   private final int inputColumns;
   private final StepOrder order;
   private final List<List<Question>> questions = new ArrayList<>();
-  private final List<@Nullable Evaluator> keeps = new ArrayList<>();
+  private final List<@Nullable Selector> keeps = new ArrayList<>();
   private final List<Integer> firstColumns = new ArrayList<>();
   private final List<Block> nulls;
   private final Map<Key, Stop> stops = new HashMap<>();
@@ -56,11 +56,11 @@ final class Route {
       firstColumns.add(column);
       List<Question> compiled = new ArrayList<>();
       for (Ask ask : step.asks()) {
-        compiled.add(new Question(ask, column, statement));
+        compiled.add(new Question(ask, column, wideTypes.size(), statement));
         column += 2;
       }
       questions.add(compiled);
-      keeps.add(step.keep() == null ? null : Evaluator.compile(step.keep(), statement));
+      keeps.add(step.keep() == null ? null : new Selector(step.keep(), List.of(), wideTypes.size(), statement));
     }
     firstColumns.add(column);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.driver;
 
+import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import java.util.ArrayList;
@@ -26,17 +27,12 @@ public final class DriverGroup {
     for (Pipeline pipeline : pipelines) {
       for (int i = 0; i < pipeline.drivers(); i++) {
         Driver driver = new Driver(pipeline, i, task, rowsByNode);
-        driver.done().whenComplete((_, failure) -> {
-          if (failure != null) {
-            done.completeExceptionally(failure);
-          }
-        });
+        Futures.passFailure(driver.done(), done);
         drivers.add(driver);
       }
     }
     List<Driver> last = drivers.subList(drivers.size() - pipelines.getLast().drivers(), drivers.size());
-    CompletableFuture.allOf(last.stream().map(Driver::done).toArray(CompletableFuture[]::new))
-        .thenRun(() -> done.complete(null));
+    Futures.allOrFirstFailure(last.stream().map(Driver::done).toList(), done);
     done.whenComplete((_, _) -> stopDrivers());
   }
 

@@ -45,7 +45,7 @@ public final class DriverPool implements AutoCloseable {
     }
   }
 
-  private final List<Thread> threads = new ArrayList<>();
+  
   private final Map<String, Share> shares = new HashMap<>();
   private final TreeSet<Share> waiting =
       new TreeSet<>(
@@ -58,13 +58,11 @@ public final class DriverPool implements AutoCloseable {
   public DriverPool(int threadCount) {
     Thread.Builder builder = Thread.ofPlatform().name("driver-", 0).daemon();
     for (int i = 0; i < threadCount; i++) {
-      threads.add(builder.start(this::work));
+      builder.start(this::work);
     }
   }
 
-  public int threads() {
-    return threads.size();
-  }
+  
 
   /** Starts a driver, and returns what wakes it. */
   synchronized Runnable start(Driver driver) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.expr.RowHasher;
+import dev.lanternfish.expr.key.Hashing;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.block.Block;
@@ -33,7 +33,8 @@ public final class HashSink extends ExchangeSink {
     }
   }
 
-  private final RowHasher hasher;
+  private final int[] keys;
+ private final List<SqlType> keyTypes;
   private final Level level;
   private final Reservation memory;
   private final List<PageBuilder> buffers;
@@ -43,7 +44,8 @@ public final class HashSink extends ExchangeSink {
   public HashSink(
       List<? extends Inlet> inlets, List<SqlType> types, List<Integer> keys, Level level, Reservation memory) {
     super(inlets);
-    this.hasher = new RowHasher(types, keys);
+    this.keys = keys.stream().mapToInt(Integer::intValue).toArray();
+ this.keyTypes = keys.stream().map(types::get).toList();
     this.level = level;
     this.memory = memory;
     this.buffers =
@@ -55,7 +57,7 @@ public final class HashSink extends ExchangeSink {
   @Override
   public void addInput(Page page) {
     int rows = page.getPositionCount();
-    long[] hashes = hasher.hash(page);
+    long[] hashes = Hashing.hashRows(keyTypes, page.getColumns(keys));
     int[] targets = new int[rows];
     int[] starts = new int[inlets.size() + 1];
     for (int row = 0; row < rows; row++) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.SourceOperator;
-import dev.lanternfish.expr.RowComparator;
+import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
@@ -41,7 +41,7 @@ public final class MergeSource implements SourceOperator {
 
   public MergeSource(List<? extends Outlet> outlets, List<SqlType> types, List<SortKey> keys) {
     this.outlets = outlets;
-    RowComparator order = new RowComparator(types, keys);
+    RowOrder order = new RowOrder(types, keys);
     cursors = new PriorityQueue<>((a, b) -> order.compare(a.page, a.position, b.page, b.position));
     empty = new ArrayDeque<>(outlets);
     output = new PageBuilder(types.stream().map(SqlType::blockType).toList());

@@ -1,0 +1,134 @@
+package dev.lanternfish.exec.stream;
+
+import com.google.common.collect.AbstractIterator;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.plan.Generate;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Joins each row of a page with the rows of set-returning functions, a page at a time. */
+public final class GeneratedPages implements Function<Page, Iterator<Page>> {
+  private static final int PAGE_ROWS = 4096;
+  private static final long PAGE_BYTES = 1 << 20;
+
+  private final Generate node;
+  private final StatementContext statement;
+  private final PageProcessor arguments;
+  private final PageBuilder generated;
+
+  public GeneratedPages(Generate node, StatementContext statement) {
+    this.node = node;
+    this.statement = statement;
+    arguments =
+        new PageProcessor(
+            null, node.functions().stream().flatMap(each -> each.arguments().stream()).toList(), statement);
+    generated =
+        new PageBuilder(
+            node.types().stream().skip(node.input().types().size()).map(SqlType::blockType).toList());
+  }
+
+  @Override
+  public Iterator<Page> apply(Page page) {
+    return new Expansion(page);
+  }
+
+  private final class Expansion extends AbstractIterator<Page> {
+    private final Page input;
+    private final Page argumentValues;
+    private final int maxRows;
+    private List<Iterator<? extends List<?>>> sets = List.of();
+    private int row = -1;
+    private long ordinal;
+
+    Expansion(Page input) {
+      this.input = input;
+      argumentValues = arguments.process(input);
+      long rowBytes = 1 + input.getSizeInBytes() / input.getPositionCount();
+      maxRows = Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
+    }
+
+    @Override
+    protected @Nullable Page computeNext() {
+      int[] parents = new int[maxRows];
+      while (!generated.isFull() && generated.getPositionCount() < maxRows && advance()) {
+        parents[generated.getPositionCount()] = row;
+        writeRow();
+      }
+      if (generated.isEmpty()) {
+        return endOfData();
+      }
+      Page page = input.getPositions(parents, 0, generated.getPositionCount());
+      Page added = generated.build();
+      generated.reset();
+      for (int column = 0; column < added.getChannelCount(); column++) {
+        page = page.appendColumn(added.getBlock(column));
+      }
+      return page;
+    }
+
+    /** Moves to an input row that has a row to put out, if any is left. */
+    private boolean advance() {
+      while (!hasValues()) {
+        if (row + 1 == input.getPositionCount()) {
+          return false;
+        }
+        row++;
+        ordinal = 0;
+        sets = open();
+        if (node.outer()) {
+          break;
+        }
+      }
+      return true;
+    }
+
+    private boolean hasValues() {
+      for (Iterator<?> set : sets) {
+        if (set.hasNext()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private List<Iterator<? extends List<?>>> open() {
+      List<Iterator<? extends List<?>>> opened = new ArrayList<>();
+      int column = 0;
+      for (Generate.Function function : node.functions()) {
+        List<SqlType> types = Functions.types(function.arguments());
+        List<@Nullable Object> values = new ArrayList<>();
+        for (SqlType type : types) {
+          values.add(Values.read(type, argumentValues.getBlock(column++), row));
+        }
+        opened.add(Functions.rows(function.function(), types, values, statement));
+      }
+      return opened;
+    }
+
+    private void writeRow() {
+      Long number = hasValues() ? ++ordinal : null;
+      generated.declarePosition();
+      int column = 0;
+      for (int i = 0; i < sets.size(); i++) {
+        List<SqlType> types = node.functions().get(i).types();
+        List<?> values = sets.get(i).hasNext() ? sets.get(i).next() : null;
+        for (int field = 0; field < types.size(); field++) {
+          Values.write(
+              types.get(field), generated.getBlockBuilder(column++), values == null ? null : values.get(field));
+        }
+      }
+      if (node.ordinality()) {
+        Values.write(SqlType.BIGINT, generated.getBlockBuilder(column), number);
+      }
+    }
+  }
+}

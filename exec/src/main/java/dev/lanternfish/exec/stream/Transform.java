@@ -1,0 +1,35 @@
+package dev.lanternfish.exec.stream;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A projection over a filter, either of which may be absent. They are evaluated as one. */
+public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projections) {
+  /** As much of the top of a plan as makes one transform, which may be nothing. */
+  public static Transform of(PlanNode node) {
+    PlanNode below = node instanceof Project project ? project.input() : node;
+    List<Expr> projections =
+        node instanceof Project project ? project.expressions() : columns(node.types());
+    return below instanceof Filter filter
+        ? new Transform(filter.input(), filter.condition(), projections)
+        : new Transform(below, null, projections);
+  }
+
+  private static List<Expr> columns(List<SqlType> types) {
+    return IntStream.range(0, types.size())
+        .<Expr>mapToObj(column -> new Expr.ColumnRef(column, types.get(column)))
+        .toList();
+  }
+
+  public PageProcessor compile(StatementContext statement) {
+    return new PageProcessor(filter, projections, statement);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.lanternfish.scheduler.exchange;
+
+import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
+
+import dev.lanternfish.exec.Signal;
+import dev.lanternfish.exec.exchange.Outlet;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.net.Link;
+import io.airlift.slice.Slice;
+import io.trino.spi.Page;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The pages that other tasks have sent to this one. Their windows are its bound. */
+public final class RemoteOutlet implements Outlet {
+  record Sender(Link link, long inlet) {}
+
+  private record Entry(Sender sender, Slice page) {}
+
+  private final long id;
+  private final Reservation memory;
+  private final Runnable unregister;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final Set<Sender> open = new HashSet<>();
+  private final Signal changed = new Signal();
+  private long bytes;
+  private int senders;
+  private int readers;
+  private boolean closed;
+
+  RemoteOutlet(long id, int senders, int readers, Reservation memory, Runnable unregister) {
+    this.id = id;
+    this.senders = senders;
+    this.readers = readers;
+    this.memory = memory;
+    this.unregister = unregister;
+  }
+
+  public long id() { return id; }
+
+/** Expects one more end. The caller must still be holding back one of those expected so far. */
+  public synchronized void addSender() {
+    senders++;
+  }
+
+  public void removeSender() {
+    synchronized (this) {
+      senders--;
+    }
+    changed.fire();
+  }
+
+  /** Whether the reader has taken all that came. */
+  public synchronized boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
+  synchronized void onOpen(Sender sender) {
+    if (closed) {
+      reply(sender, Message.CLOSED);
+    } else {
+      open.add(sender);
+    }
+  }
+
+  void onPage(Sender sender, Slice page) {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      entries.add(new Entry(sender, page));
+      bytes += page.length();
+      memory.forceResize(bytes);
+    }
+    changed.fire();
+  }
+
+  void onEnd(Sender sender) {
+    synchronized (this) {
+      open.remove(sender);
+    }
+    reply(sender, Message.CLOSED);
+    removeSender();
+  }
+
+  @Override
+  public @Nullable Page poll() {
+    Entry entry;
+    synchronized (this) {
+      entry = entries.poll();
+      if (entry == null) {
+        return null;
+      }
+      bytes -= entry.page().length();
+      memory.forceResize(bytes);
+    }
+    reply(entry.sender(), Message.TAKEN);
+    return PageCodec.decode(entry.page());
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> ready() {
+    return entries.isEmpty() && senders > 0 ? changed.next() : NOT_BLOCKED;
+  }
+
+  @Override
+  public synchronized boolean isDrained() {
+    return entries.isEmpty() && senders == 0;
+  }
+
+  @Override
+  public synchronized void finishReader() {
+    if (--readers == 0) {
+      close();
+    }
+  }
+
+  /** Tells the senders to stop. It does not look like the end to a reader. */
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    senders = Integer.MAX_VALUE;
+    unregister.run();
+    open.forEach(sender -> reply(sender, Message.CLOSED));
+    entries.clear();
+    memory.close();
+  }
+
+  private void reply(Sender sender, Message message) {
+    message.send(sender.link(), id, sender.inlet());
+  }
+}

@@ -1,0 +1,38 @@
+package dev.lanternfish.scheduler.protocol;
+
+import dev.lanternfish.net.Method;
+import dev.lanternfish.tables.Split;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The requests between a statement's coordinator and its tasks' nodes. */
+public final class TaskMethods {
+  /** How long a node holds a poll when nothing has ended. */
+  public static final Duration POLL_WAIT = Duration.ofMillis(400);
+
+  /** After this much silence, either side gives an assignment up. */
+  public static final Duration POLL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Sets memory aside and opens the outlets. Answers false, holding nothing, if it has no room. */
+  public static final Method<Assignment, Boolean> PREPARE =
+      new Method<>("tasks.prepare", Assignment.class, Boolean.class);
+
+  /** Takes an assignment's id. The first poll starts its tasks. */
+  public static final Method<Long, Report> POLL =
+      new Method<>("tasks.poll", Long.class, Report.class, POLL_TIMEOUT);
+
+  /** Takes an assignment's id. Its last figures come with the answer to a poll. */
+  public static final Method<Long, Void> STOP = new Method<>("tasks.stop", Long.class, Void.class);
+
+  public static final Method<SplitRequest, NextSplit> NEXT_SPLIT =
+      new Method<>("tasks.nextSplit", SplitRequest.class, NextSplit.class);
+
+  public record SplitRequest(long assignment, int fragment) {}
+
+  /**
+   * @param split null if this task is to read no more
+   */
+  public record NextSplit(@Nullable Split split) {}
+
+  private TaskMethods() {}
+}

@@ -1,0 +1,121 @@
+package dev.lanternfish.scheduler.task;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.exec.Futures;
+import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.scheduler.exchange.RemoteOutlet;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The tasks of one assignment on this node. If one fails, all stop. */
+final class HostedTasks {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedTasks.class);
+
+  /** Of the pool: what a statement's tasks may hold in minimums for the sake of more drivers. */
+  private static final double PARALLELISM_SHARE = 0.35;
+
+  private final Site site;
+  private final DriverPool pool;
+  private final List<Task> tasks;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final AtomicBoolean started = new AtomicBoolean();
+  private volatile CompletableFuture<Void> waitingPoll = CompletableFuture.completedFuture(null);
+  private volatile long lastPolledNanos = System.nanoTime();
+
+  HostedTasks(Site site, DriverPool pool) {
+    this.site = site;
+    this.pool = pool;
+    tasks = site.assignment().tasks().stream().map(spec -> new Task(spec, site)).toList();
+    Futures.allOrFirstFailure(tasks.stream().map(Task::done).toList(), ended);
+    ended.whenComplete((_, failure) -> onEnded(failure));
+  }
+
+  /** Admits every task or none. Nothing else may use this object until it returns. */
+  boolean admit(int cores) {
+    long spareBytes = (long) (site.node().memory().capacity() * PARALLELISM_SHARE / tasks.size());
+    boolean admitted = false;
+    try {
+      admitted = tasks.stream().allMatch(task -> task.admit(cores, spareBytes));
+      return admitted;
+    } finally {
+      if (!admitted) {
+        stop();
+      }
+    }
+  }
+
+  CompletableFuture<Report> poll() {
+    lastPolledNanos = System.nanoTime();
+    CompletableFuture<Void> waiting = new CompletableFuture<>();
+    waitingPoll = waiting;
+    start();
+    if (ended.isDone()) {
+      waiting.complete(null);
+    }
+    return waiting
+        .completeOnTimeout(null, TaskMethods.POLL_WAIT.toMillis(), MILLISECONDS)
+        .thenApply(_ -> report());
+  }
+
+  private void start() {
+    if (started.compareAndSet(false, true)) {
+      tasks.forEach(task -> task.start(pool));
+    }
+  }
+
+  void stop() {
+    fail(new SqlException(SqlState.QUERY_CANCELED, "the statement's tasks were stopped"));
+  }
+
+  void fail(SqlException reason) {
+    ended.completeExceptionally(reason);
+  }
+
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  boolean wasStarted() {
+    return started.get();
+  }
+
+  boolean isForsaken() {
+    return System.nanoTime() - lastPolledNanos > TaskMethods.POLL_TIMEOUT.toNanos();
+  }
+
+  Stream<RemoteOutlet> outlets() {
+    return tasks.stream().flatMap(task -> task.outlets().stream());
+  }
+
+  private void onEnded(@Nullable Throwable failure) {
+    if (failure != null && SqlException.from(failure).state() == SqlState.INTERNAL_ERROR) {
+      LOG.error("query {}: a task failed", site.assignment().statement().id(), failure);
+    }
+    tasks.forEach(task -> task.done().cancel(false));
+    // Drivers that never ran still need a turn, to close their operators.
+    start();
+    waitingPoll.complete(null);
+  }
+
+  private Report report() {
+    boolean over = ended.isDone();
+    Peer self = site.node().rpc().self();
+    return new Report(
+        over,
+        over && ended.isCompletedExceptionally() ? Failure.of(ended.exceptionNow(), self) : null,
+        tasks.stream().mapToLong(Task::bufferedBytes).sum(),
+        tasks.stream().map(Task::report).toList());
+  }
+}

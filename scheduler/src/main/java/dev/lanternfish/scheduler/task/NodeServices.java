@@ -1,0 +1,12 @@
+package dev.lanternfish.scheduler.task;
+
+import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.net.Rpc;
+import dev.lanternfish.tables.Storage;
+import java.nio.file.Path;
+
+/** The parts of a node that statements and their tasks use. */
+public record NodeServices(
+    Rpc rpc, Cluster cluster, Storage storage, ModelCalls calls, MemoryPool memory, Path spillDirectory) {}

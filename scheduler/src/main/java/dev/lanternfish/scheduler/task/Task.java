@@ -1,0 +1,169 @@
+package dev.lanternfish.scheduler.task;
+
+import dev.lanternfish.exec.Futures;
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.call.CallCounters;
+import dev.lanternfish.exec.call.CallEnvironment;
+import dev.lanternfish.exec.call.CallOperators;
+import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.driver.DriverGroup;
+import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.exec.memory.TaskMemory;
+import dev.lanternfish.exec.pipeline.FragmentPlanner;
+import dev.lanternfish.exec.stream.StreamingOperators;
+import dev.lanternfish.operators.HoldingOperators;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.scheduler.exchange.RemoteInlet;
+import dev.lanternfish.scheduler.exchange.RemoteOutlet;
+import dev.lanternfish.scheduler.protocol.Assignment;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One fragment running on this node. However it ends, all that it holds is freed at once. */
+final class Task {
+  private final TaskSpec spec;
+  private final Site site;
+  private final TaskContext context;
+  private final TaskEdges edges;
+  private final CallCounters counters = new CallCounters();
+  private final List<ModelCaller> callers = new ArrayList<>();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private @Nullable DriverGroup drivers;
+
+  Task(TaskSpec spec, Site site) {
+    this.spec = spec;
+    this.site = site;
+    Assignment assignment = site.assignment();
+    TaskMemory memory = site.node().memory().account(assignment.statement().id(), assignment.calling());
+    context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
+    edges = new TaskEdges(spec, site);
+    done.whenComplete((_, _) -> release());
+  }
+
+  /**
+   * Takes the task's memory and creates its operators, unless the node has no room.
+   *
+   * @param spareBytes how much it may take for the sake of more than one driver a pipeline
+   */
+  boolean admit(int cores, long spareBytes) {
+    int count = Math.min(cores, spec.size().drivers());
+    FragmentPlanner planner = plan(count);
+    while (count > 1
+        && (planner.minimumBytes() > spareBytes || !context.memory().hasRoomToSpare(planner.minimumBytes()))) {
+      count /= 2;
+      planner = plan(count);
+    }
+    if (!context.memory().tryAdmit(planner.minimumBytes())) {
+      return false;
+    }
+    drivers = planner.createDrivers();
+    List<CompletableFuture<Void>> parts = new ArrayList<>(List.of(drivers.done()));
+    edges.inlets.forEach(inlet -> parts.add(inlet.delivered()));
+    Futures.allOrFirstFailure(parts, done);
+    if (!edges.inlets.isEmpty()) {
+      // Drivers that wait for input would not notice that every reader has gone.
+      CompletableFuture.allOf(parts.stream().skip(1).toArray(CompletableFuture[]::new))
+          .thenRun(() -> done.complete(null));
+    }
+    return true;
+  }
+
+  private FragmentPlanner plan(int count) {
+    CallEnvironment calls =
+        new CallEnvironment(
+            this::openCaller, spec.size().tasks(), site.assignment().slack(), this::demandOn, counters);
+    PlanNode root = spec.fragment().root();
+    FragmentPlanner planner =
+        new FragmentPlanner(
+            root,
+            context,
+            count,
+            List.of(edges, new StreamingOperators(), new CallOperators(calls), new HoldingOperators()));
+    planner.end(edges.send(planner.plan(root), planner));
+    return planner;
+  }
+
+  private ModelCaller openCaller() {
+    callers.add(site.node().calls().caller(context.statement()));
+    return callers.getLast();
+  }
+
+  /** The client's demand paces a call only if each of the call's rows becomes one of the client's. */
+  private Demand demandOn(ModelCall call) {
+    RootTies ties = site.ties();
+    if (ties == null || !spec.targets().isEmpty()) {
+      return Demand.all();
+    }
+    Demand demand = ties.demand();
+    for (PlanNode node = spec.fragment().root(); node != call; node = node.inputs().getFirst()) {
+      if (node instanceof Limit limit) {
+        demand = demand.plus(limit.offset());
+      } else if (!(node instanceof Project || (node instanceof ModelCall above && keepsAllRows(above)))) {
+        return Demand.all();
+      }
+    }
+    return demand;
+  }
+
+  private static boolean keepsAllRows(ModelCall call) {
+    return call.steps().stream().allMatch(step -> step.keep() == null);
+  }
+
+  void start(DriverPool pool) {
+    if (!done.isDone()) {
+      edges.inlets.forEach(RemoteInlet::open);
+    }
+    if (drivers != null) {
+      drivers.start(pool);
+    }
+  }
+
+  /** Completes once the readers have all its rows or want no more. Cancelling it stops the task. */
+  CompletableFuture<Void> done() {
+    return done;
+  }
+
+  List<RemoteOutlet> outlets() {
+    return edges.outlets;
+  }
+
+  long bufferedBytes() {
+    return context.memory().bytes();
+  }
+
+  Report.Task report() {
+    List<Long> rows = new ArrayList<>(drivers == null ? List.of() : drivers.rowsByNode());
+    List<PlanNode> nodes = spec.fragment().root().descendants().toList();
+    for (int i = 0; i < rows.size(); i++) {
+      if (nodes.get(i) instanceof Scan) {
+        rows.set(i, Math.max(rows.get(i), edges.scannedRows.sum()));
+      }
+    }
+    return new Report.Task(
+        spec.fragment().id(),
+        rows,
+        (long) (edges.scannedRows.sum() * counters.decidedShare()),
+        edges.writtenRows.sum(),
+        counters.failedRows(),
+        done.isDone() ? edges.keptOutput.pages() : List.of());
+  }
+
+  private void release() {
+    if (drivers != null) {
+      drivers.done().cancel(false);
+    }
+    callers.forEach(ModelCaller::close);
+    edges.inlets.forEach(inlet -> inlet.delivered().cancel(false));
+    edges.outlets.forEach(RemoteOutlet::close);
+    context.memory().close();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.lanternfish.scheduler.task;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.exchange.ExchangeSink;
+import dev.lanternfish.exec.exchange.ExchangeSource;
+import dev.lanternfish.exec.exchange.HashSink;
+import dev.lanternfish.exec.exchange.MergeSource;
+import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.pipeline.Pipeline;
+import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.exec.stream.Transform;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.exchange.RemoteInlet;
+import dev.lanternfish.scheduler.exchange.RemoteOutlet;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/** Plans the operators through which rows enter and leave a task: scans, exchanges and writes. */
+final class TaskEdges implements OperatorPlanner {
+  /** Admitted for each exchange, whose queues then account for what they really hold. */
+  private static final long EXCHANGE_BYTES = 512 << 10;
+
+  final List<RemoteOutlet> outlets = new ArrayList<>();
+  final List<RemoteInlet> inlets = new ArrayList<>();
+  final KeptPages keptOutput = new KeptPages();
+  final LongAdder scannedRows = new LongAdder();
+  final LongAdder writtenRows = new LongAdder();
+
+  private final TaskSpec spec;
+  private final Site site;
+
+  TaskEdges(TaskSpec spec, Site site) {
+    this.spec = spec;
+    this.site = site;
+  }
+
+  @Override
+  public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
+    Transform transform = Transform.of(node);
+    if (transform.input() instanceof Scan scan && !(scan.source() instanceof ScanSource.Coordinator)) {
+      return Optional.of(scan(scan, transform, planner));
+    }
+    return Optional.ofNullable(
+        switch (node) {
+          case Scan scan -> coordinatorRows(scan);
+          case RemoteSource source -> receive(source, planner);
+          case TableWrite write ->
+              planner
+                  .plan(write.input())
+                  .then(
+                      WriteOperator.MINIMUM_BYTES,
+                      context ->
+                          new WriteOperator(
+                              site.node().storage().sink(write.target()), context.memory(), writtenRows));
+          default -> null;
+        });
+  }
+
+  private Pipeline scan(Scan scan, Transform transform, TaskPlanner planner) {
+    TaskMethods.SplitRequest request =
+        new TaskMethods.SplitRequest(site.assignment().id(), spec.fragment().id());
+    return new Pipeline(Math.min(planner.drivers(), spec.size().scanDrivers()))
+        .then(
+            spec.size().readerBytes(),
+            context ->
+                new ScanOperator(
+                    () -> site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
+                    split -> site.node().storage().open(scan, split),
+                    transform.compile(context.statement()),
+                    scannedRows));
+  }
+
+  private Pipeline coordinatorRows(Scan scan) {
+    RootTies ties = requireNonNull(site.ties());
+    int[] columns = scan.columns().stream().mapToInt(Integer::intValue).toArray();
+    return new Pipeline(1)
+        .then(
+            EXCHANGE_BYTES,
+            _ ->
+                new BlockingSource(
+                    () ->
+                        Iterators.transform(
+                            ties.rows().open((ScanSource.Coordinator) scan.source()),
+                            page -> page.getColumns(columns))));
+  }
+
+  private Pipeline receive(RemoteSource source, TaskPlanner planner) {
+    TaskSpec.Input input = spec.inputs().get(spec.fragment().remoteSources().indexOf(source));
+    int drivers = input.gathered() || !source.mergeKeys().isEmpty() ? 1 : planner.drivers();
+    Supplier<List<RemoteOutlet>> opened =
+        Suppliers.memoize(() -> openOutlets(input, drivers, planner.task()));
+    return new Pipeline(drivers)
+        .then(
+            EXCHANGE_BYTES,
+            _ ->
+                opened.get().size() == 1
+                    ? new ExchangeSource(opened.get().getFirst())
+                    : new MergeSource(opened.get(), source.types(), source.mergeKeys()));
+  }
+
+  private List<RemoteOutlet> openOutlets(TaskSpec.Input input, int readers, TaskContext task) {
+    List<RemoteOutlet> opened =
+        input.outlets().stream()
+            .map(id -> site.exchanges().openOutlet(id, input.senders(), readers, task.memory().reserve()))
+            .toList();
+    outlets.addAll(opened);
+    return opened;
+  }
+
+  /** Ends the fragment's last pipeline with the operator that sends its rows on. */
+  Pipeline send(Pipeline rows, TaskPlanner planner) {
+    RootTies ties = site.ties();
+    if (spec.targets().isEmpty()) {
+      return ties == null
+          ? rows.then(_ -> new ExchangeSink.ToAll(List.of(keptOutput)))
+          : planner.gather(rows).then(_ -> new ExchangeSink.ToAll(List.of(ties.result())));
+    }
+    return rows.then(EXCHANGE_BYTES, context -> sink(context, rows.drivers()));
+  }
+
+  private Operator sink(OperatorContext context, int writers) {
+    if (inlets.isEmpty()) {
+      for (TaskSpec.Target target : spec.targets()) {
+        inlets.add(site.exchanges().createInlet(target, writers, context.task().memory().reserve()));
+      }
+    }
+    Partitioning output = spec.fragment().output();
+    return switch (inlets.size() == 1 ? Partitioning.Kind.GATHER : output.kind()) {
+      case GATHER, BROADCAST -> new ExchangeSink.ToAll(inlets);
+      case SPREAD -> new ExchangeSink.ToAny(inlets);
+      case HASH ->
+          new HashSink(
+              inlets, spec.fragment().root().types(), output.columns(), HashSink.Level.TASKS, context.memory());
+    };
+  }
+}

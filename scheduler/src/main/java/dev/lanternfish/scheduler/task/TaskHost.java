@@ -1,0 +1,176 @@
+package dev.lanternfish.scheduler.task;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.scheduler.exchange.Exchanges;
+import dev.lanternfish.scheduler.exchange.RemoteOutlet;
+import dev.lanternfish.scheduler.protocol.Assignment;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs tasks for any coordinator. Every node has one. Tasks end when their coordinator says so, when
+ * their statement's lease ends, or when they are no longer polled.
+ */
+public final class TaskHost implements AutoCloseable {
+  /** A driver that reads or writes the store holds its thread, so there are more than cores. */
+  private static final int THREADS_PER_CORE = 2;
+
+  private final NodeServices node;
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final DriverPool drivers = new DriverPool(Math.max(4, cores * THREADS_PER_CORE));
+  private final Exchanges exchanges;
+  private final Map<Long, HostedTasks> hosted = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("tasks").daemon().factory());
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private volatile boolean draining;
+
+  public TaskHost(NodeServices node) {
+    this.node = node;
+    exchanges = new Exchanges(node.rpc());
+    node.rpc().handleBlocking(TaskMethods.PREPARE, (from, assignment) -> prepare(assignment, from, null));
+    node.rpc().handle(TaskMethods.POLL, (_, id) -> poll(id));
+    node.rpc()
+        .handle(
+            TaskMethods.STOP,
+            (_, id) -> {
+              stop(id);
+              return completedFuture(null);
+            });
+    timer.scheduleWithFixedDelay(this::dropForsaken, 1, 1, SECONDS);
+    Metrics.gauge("lanternfish.tasks.assignments", hosted, Map::size);
+    Metrics.gauge("lanternfish.tasks.buffered.bytes", node.memory(), pool -> pool.usedBytes());
+  }
+
+  public NodeServices node() {
+    return node;
+  }
+
+  /** For short work that must not block. */
+  public ScheduledExecutorService timer() {
+    return timer;
+  }
+
+  /**
+   * See {@link TaskMethods#PREPARE}.
+   *
+   * @param ties given only by this node's own statements
+   */
+  public boolean prepare(Assignment assignment, Peer coordinator, @Nullable RootTies ties) {
+    HostedTasks tasks = new HostedTasks(new Site(assignment, coordinator, node, exchanges, ties), drivers);
+    if ((draining && ties == null) || !tasks.admit(cores)) {
+      return false;
+    }
+    hosted.put(assignment.id(), tasks);
+    if (ties == null) {
+      StatementLeases.Lease lease =
+          node.cluster()
+              .leases()
+              .hold(assignment.statement(), end -> timer.execute(() -> onLeaseEnded(tasks, end)));
+      tasks.ended().whenComplete((_, _) -> lease.close());
+    }
+    return true;
+  }
+
+  private void onLeaseEnded(HostedTasks tasks, StatementLeases.End end) {
+    tasks.fail(
+        gone(end == StatementLeases.End.LAPSED ? "its lease on the statement lapsed" : "its lease was revoked"));
+  }
+
+  /** See {@link TaskMethods#POLL}. */
+  public CompletableFuture<Report> poll(long id) {
+    HostedTasks tasks = hosted.get(id);
+    if (tasks == null) {
+      return completedFuture(Report.failed(Failure.of(gone("it has dropped the tasks"), node.rpc().self())));
+    }
+    return tasks
+        .poll()
+        .thenApply(
+            report -> {
+              if (report.ended()) {
+                forget(id);
+              }
+              return report;
+            });
+  }
+
+  /** See {@link TaskMethods#STOP}. */
+  public void stop(long id) {
+    HostedTasks tasks = hosted.get(id);
+    if (tasks != null) {
+      boolean polled = tasks.wasStarted();
+      tasks.stop();
+      if (!polled) {
+        forget(id);
+      }
+    }
+  }
+
+  /** One of the outlets of a prepared assignment. */
+  public RemoteOutlet outlet(long assignment, long id) {
+    return Optional.ofNullable(hosted.get(assignment)).stream()
+        .flatMap(HostedTasks::outlets)
+        .filter(outlet -> outlet.id() == id)
+        .findAny()
+        .orElseThrow(() -> gone("it has dropped the tasks"));
+  }
+
+  /**
+   * Takes no more tasks from other nodes, and completes once those it has are reported on. Call it
+   * after the node is marked as draining, which is what ends their supply of splits.
+   */
+  public CompletableFuture<Void> drain() {
+    draining = true;
+    checkDrained();
+    return drained;
+  }
+
+  private void dropForsaken() {
+    hosted.forEach(
+        (id, tasks) -> {
+          if (tasks.isForsaken()) {
+            tasks.fail(gone("its coordinator stopped polling"));
+            forget(id);
+          }
+        });
+  }
+
+  private void forget(long id) {
+    hosted.remove(id);
+    checkDrained();
+  }
+
+  private void checkDrained() {
+    if (draining && hosted.isEmpty()) {
+      // Later, so that the last report is on its way before the node closes its links.
+      drained.completeOnTimeout(null, 200, MILLISECONDS);
+    }
+  }
+
+  private PeerLostException gone(String reason) {
+    return new PeerLostException(node.rpc().self(), reason);
+  }
+
+  @Override
+  public void close() {
+    hosted.values().forEach(tasks -> tasks.fail(gone("it is shutting down")));
+    timer.shutdownNow();
+    drivers.close();
+  }
+}

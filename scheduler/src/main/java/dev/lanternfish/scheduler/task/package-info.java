@@ -1,0 +1,2 @@
+/** Runs the tasks that coordinators assign to this node. */
+package dev.lanternfish.scheduler.task;
