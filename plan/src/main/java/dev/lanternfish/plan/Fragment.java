@@ -27,6 +27,10 @@ public record Fragment(int id, PlanNode root, Placement placement, Partitioning 
     return root.descendants().filter(RemoteSource.class::isInstance).map(RemoteSource.class::cast).toList();
   }
 
+  public boolean has(Class<? extends PlanNode> kind) {
+    return root.descendants().anyMatch(kind::isInstance);
+  }
+
   public Optional<Scan> scan() {
     return root.descendants().filter(Scan.class::isInstance).map(Scan.class::cast).findFirst();
   }

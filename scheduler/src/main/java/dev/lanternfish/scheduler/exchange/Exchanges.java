@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.exchange;
 
+import java.util.Optional;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Rpc;
@@ -37,7 +38,9 @@ public final class Exchanges {
     return outlet;
   }
 
-  /** Sends nothing until it is opened. */
+  public Optional<RemoteOutlet> outlet(long id) { return Optional.ofNullable(outlets.get(id)); }
+
+/** Sends nothing until it is opened. */
   public RemoteInlet createInlet(TaskSpec.Target target, int writers, Reservation memory) {
     long id = inletIds.incrementAndGet();
     RemoteInlet inlet = new RemoteInlet(id, target, writers, memory, () -> rpc.link(target.peer(), TOPIC));

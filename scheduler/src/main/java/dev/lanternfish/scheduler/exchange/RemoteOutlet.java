@@ -30,7 +30,7 @@ public final class RemoteOutlet implements Outlet {
   private long bytes;
   private int senders;
   private int readers;
-  private boolean closed;
+  private boolean awaited; private boolean closed;
 
   RemoteOutlet(long id, int senders, int readers, Reservation memory, Runnable unregister) {
     this.id = id;
@@ -40,7 +40,7 @@ public final class RemoteOutlet implements Outlet {
     this.unregister = unregister;
   }
 
-  public long id() { return id; }
+  
 
 /** Expects one more end. The caller must still be holding back one of those expected so far. */
   public synchronized void addSender() {
@@ -54,10 +54,8 @@ public final class RemoteOutlet implements Outlet {
     changed.fire();
   }
 
-  /** Whether the reader has taken all that came. */
-  public synchronized boolean isEmpty() {
-    return entries.isEmpty();
-  }
+  /** Whether the reader's last look found nothing, and nothing has come since. */
+  public synchronized boolean isAwaited() { return awaited && entries.isEmpty(); }
 
   public synchronized boolean isClosed() {
     return closed;
@@ -95,7 +93,7 @@ public final class RemoteOutlet implements Outlet {
   public @Nullable Page poll() {
     Entry entry;
     synchronized (this) {
-      entry = entries.poll();
+      entry = entries.poll(); awaited = entry == null;
       if (entry == null) {
         return null;
       }

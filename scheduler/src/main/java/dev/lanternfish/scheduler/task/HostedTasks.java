@@ -95,9 +95,7 @@ final class HostedTasks {
     return System.nanoTime() - lastPolledNanos > TaskMethods.POLL_TIMEOUT.toNanos();
   }
 
-  Stream<RemoteOutlet> outlets() {
-    return tasks.stream().flatMap(task -> task.outlets().stream());
-  }
+  
 
   private void onEnded(@Nullable Throwable failure) {
     if (failure != null && SqlException.from(failure).state() == SqlState.INTERNAL_ERROR) {

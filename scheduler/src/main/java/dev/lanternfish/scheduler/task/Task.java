@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.task;
 
+import dev.lanternfish.plan.Filter;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.TaskContext;
@@ -132,9 +133,7 @@ final class Task {
     return done;
   }
 
-  List<RemoteOutlet> outlets() {
-    return edges.outlets;
-  }
+  
 
   long bufferedBytes() {
     return context.memory().bytes();
@@ -143,9 +142,12 @@ final class Task {
   Report.Task report() {
     List<Long> rows = new ArrayList<>(drivers == null ? List.of() : drivers.rowsByNode());
     List<PlanNode> nodes = spec.fragment().root().descendants().toList();
+    // A scan, a filter and a projection run as one operator, which counts as the topmost.
     for (int i = 0; i < rows.size(); i++) {
       if (nodes.get(i) instanceof Scan) {
         rows.set(i, Math.max(rows.get(i), edges.scannedRows.sum()));
+      } else if (i > 0 && nodes.get(i) instanceof Filter && nodes.get(i - 1) instanceof Project) {
+        rows.set(i, rows.get(i - 1));
       }
     }
     return new Report.Task(

@@ -122,13 +122,9 @@ public final class TaskHost implements AutoCloseable {
     }
   }
 
-  /** One of the outlets of a prepared assignment. */
-  public RemoteOutlet outlet(long assignment, long id) {
-    return Optional.ofNullable(hosted.get(assignment)).stream()
-        .flatMap(HostedTasks::outlets)
-        .filter(outlet -> outlet.id() == id)
-        .findAny()
-        .orElseThrow(() -> gone("it has dropped the tasks"));
+  /** An outlet of a task that was prepared here and has not ended. */
+  public RemoteOutlet outlet(long id) {
+    return exchanges.outlet(id).orElseThrow(() -> gone("it has dropped the tasks"));
   }
 
   /**

@@ -1,0 +1,283 @@
+package dev.lanternfish.scheduler.statement;
+
+import java.util.function.Consumer;
+import java.util.Collection;
+import dev.lanternfish.core.SqlState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.exec.exchange.PageQueue;
+import dev.lanternfish.exec.memory.TaskMemory;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.scheduler.exchange.RemoteOutlet;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.scheduler.task.RootTies;
+import dev.lanternfish.tables.Split;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a plan. It has ids, exchanges and a result of its own, so no row of another attempt
+ * can reach it. A task that fails never signals the end of its rows, so a result that ends is whole.
+ */
+final class Attempt {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+  private static final long RESULT_BYTES = 256 << 10;
+  private static final long SPARING_TICK_MILLIS = 50;
+  private static final long TICK_MILLIS = 200;
+
+  final PageQueue result;
+
+  /** Completes only if it fails before it is stopped. */
+  final CompletableFuture<Failure> failure = new CompletableFuture<>();
+
+  private final Statement statement;
+  private final List<Stage> stages;
+  private final TaskMemory resultMemory;
+  private final RootTies ties;
+
+  /** Those that were started and whose work counts. */
+  private final List<Placement> placements = new CopyOnWriteArrayList<>();
+
+  private final Map<Integer, ElasticStage> elastic = new LinkedHashMap<>();
+  private volatile boolean started;
+ private boolean stopped;
+
+  Attempt(Statement statement, List<Stage> stages) {
+    this.statement = statement;
+    this.stages = stages;
+    resultMemory = statement.node.memory().account(statement.context.id(), statement.callsModels());
+    result = new PageQueue(resultMemory.reserve(), RESULT_BYTES, 1);
+    ties = new RootTies(statement.rows, result, statement.demand);
+  }
+
+  /**
+   * Asks every node to admit its tasks. If one will not, the others' are dropped again, so a
+   * statement never holds memory on one node while it waits for another.
+   *
+   * @param cancelled ends the wait for the nodes
+   * @return whether it started; if not, {@link #failure} says whether more than room was lacking
+   */
+  boolean tryStart(CompletableFuture<?> cancelled) {
+    Map<Placement, CompletableFuture<Boolean>> first = new LinkedHashMap<>();
+    for (Placement placement : firstPlacements()) {
+      first.put(placement, prepare(placement, failure::complete));
+      if (placement.isLocal() && !requireNonNull(first.get(placement)).join()) {
+        return false;
+      }
+    }
+    CompletableFuture.anyOf(
+            cancelled, failure, CompletableFuture.allOf(first.values().toArray(CompletableFuture[]::new)))
+        .join();
+    if (!first.values().stream().allMatch(admitted -> admitted.getNow(false))) {
+      first.forEach((placement, admitted) -> admitted.thenRun(placement::stop));
+      return false;
+    }
+    synchronized (this) { started = true; stages.stream().filter(stage -> stage.kind != Stage.Kind.FIXED).forEach(stage -> addElastic(stage, first.keySet()));
+      adjust();
+      placements.addAll(first.keySet());
+    }
+    first.keySet().forEach(this::start);
+    scheduleTick();
+    return true;
+  }
+
+  /** The coordinator's comes first, since it is the cheapest to be refused by. */
+  private List<Placement> firstPlacements() {
+    return stages.stream()
+        .flatMap(stage -> stage.slots.stream().map(Stage.Slot::node))
+        .distinct()
+        .map(node -> new Placement(statement, this, node, stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
+        .sorted(Comparator.comparing(placement -> !placement.isLocal()))
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> prepare(Placement placement, Consumer<Failure> onFailure) {
+    return CompletableFuture.completedFuture(ties)
+        .thenCompose(placement::prepare)
+        .exceptionally(
+            thrown -> {
+              onFailure.accept(Failure.of(thrown, placement.node));
+              return false;
+            });
+  }
+
+  private void addElastic(Stage stage, Collection<Placement> first) {
+    Stage.Slot slot = stage.slots.getFirst();
+    RemoteOutlet outlet = null;
+    if (stage.kind != Stage.Kind.PIECES) {
+      outlet = statement.scheduler.host.outlet(slot.targets().getFirst().outlet());
+    }
+    Placement placement = first.stream().filter(each -> each.node.equals(slot.node())).findAny().orElseThrow();
+    elastic.put(stage.fragment.id(), new ElasticStage(statement, stage, placement, outlet));
+  }
+
+  private void start(Placement placement) {
+    placement.ended().thenAcceptAsync(report -> onEnded(placement, report), Thread::startVirtualThread);
+    placement.start();
+  }
+
+  synchronized @Nullable Split nextSplit(Placement placement, int fragment) {
+    if (stopped) {
+      throw new PeerLostException(placement.node, "its tasks were given up");
+    }
+    ElasticStage stage = elastic.get(fragment);
+    if (stage == null) {
+      return stages.get(fragment).splits.poll();
+    }
+    Split split = stage.nextSplit(placement);
+    if (split == null) {
+      adjust();
+    }
+    return split;
+  }
+
+  private void scheduleTick() {
+    synchronized (this) {
+      if (stopped || elastic.values().stream().allMatch(ElasticStage::seal)) {
+        return;
+      }
+    }
+    boolean sparing = stages.stream().anyMatch(stage -> stage.kind == Stage.Kind.SPARING);
+    statement.scheduler.host.timer().schedule(this::tick, sparing ? SPARING_TICK_MILLIS : TICK_MILLIS, MILLISECONDS);
+  }
+
+  private void tick() {
+    synchronized (this) {
+      elastic.values().forEach(ElasticStage::growIfAwaited);
+      adjust();
+    }
+    scheduleTick();
+  }
+
+  /** Adds the tasks that the elastic stages lack. */
+  private void adjust() {
+    if (stopped) {
+      return;
+    }
+    for (ElasticStage stage : elastic.values()) {
+      stage.vacancies().forEach(node -> addTask(stage, node));
+      if (stage.seal() && stage.stage.kind == Stage.Kind.PIECES) {
+        stopped = true;
+        result.finishWriter();
+      }
+      // A job waits for workers to come back, and keeps the pieces that it has.
+      if (stage.isStarved() && !statement.workers.anyActive() && !statement.context.job()) {
+        Peer self = statement.node.rpc().self();
+        fail(new Failure(Failure.Cause.NODE_LOST, self, SqlState.CONNECTION_FAILURE, "no worker is left"));
+      }
+    }
+  }
+
+  private void addTask(ElasticStage stage, Peer node) {
+    Placement placement = new Placement(statement, this, node, List.of(stage.stage.anotherTask()));
+    stage.adding(placement);
+    prepare(placement, this::blameOrFail)
+        .thenAcceptAsync(admitted -> onAdded(stage, placement, admitted), Thread::startVirtualThread);
+  }
+
+  private void blameOrFail(Failure cause) {
+    if (cause.retryable()) {
+      statement.workers.blame(cause);
+    } else {
+      fail(cause);
+    }
+  }
+
+  private void onAdded(ElasticStage stage, Placement placement, boolean admitted) {
+    synchronized (this) {
+      if (!admitted || stopped) {
+        placement.stop();
+        stage.refused(placement);
+        adjust();
+        return;
+      }
+      placements.add(placement);
+    }
+    start(placement);
+  }
+
+  private synchronized void onEnded(Placement placement, Report report) {
+    if (stopped) {
+      return;
+    }
+    Failure cause = report.failure();
+    if (cause == null) {
+      elastic.values().forEach(stage -> stage.finished(placement));
+      report.tasks().stream()
+          .flatMap(task -> task.pages().stream())
+          .forEach(page -> result.add(PageCodec.decode(Slices.wrappedBuffer(page))));
+      if (placement.isLocal()) {
+        stop();
+      }
+    } else if (!cause.retryable() || !retryPiece(placement, cause)) {
+      fail(cause);
+    }
+    adjust();
+  }
+
+  private boolean retryPiece(Placement placement, Failure cause) {
+    if (!writesInPieces()) {
+      return false;
+    }
+    LOG.warn("query {}: redoing a piece of {}: {}", statement.context.id(), placement.node, cause.message());
+    statement.workers.blame(cause);
+    placements.remove(placement);
+    return elastic.values().iterator().next().retry(placement);
+  }
+
+  private synchronized void fail(Failure cause) {
+    if (!stopped) {
+      failure.complete(cause);
+      stop();
+    }
+  }
+
+  /** Stops every task, without blocking. What is in the result can still be read. */
+  synchronized void stop() {
+    stopped = true;
+    placements.forEach(Placement::stop);
+  }
+
+  /** Stops, and frees the result. */
+  void discard() {
+    stop();
+    result.finishReader();
+    resultMemory.close();
+  }
+
+  /** Completes once each node has sent its last figures, or been given up. */
+  CompletableFuture<Void> lastReports() {
+    return CompletableFuture.allOf(placements.stream().map(Placement::ended).toArray(CompletableFuture[]::new));
+  }
+
+  List<Report> reports() {
+    return placements.stream().map(Placement::report).toList();
+  }
+
+  boolean wasStarted() {
+    return started;
+  }
+
+  /** Whether it redoes lost work itself, and so fails only when that has not helped. */
+  boolean writesInPieces() {
+    return started && stages.getFirst().kind == Stage.Kind.PIECES;
+  }
+
+  long resultBytes() {
+    return resultMemory.bytes();
+  }
+}

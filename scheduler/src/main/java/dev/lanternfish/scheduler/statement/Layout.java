@@ -1,0 +1,146 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.TopK;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.Split;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides how many tasks each fragment gets, on which nodes, and how they are connected. */
+final class Layout {
+  private static final int MAX_DRIVERS = 16;
+  private static final long ROWS_PER_DRIVER = 50_000;
+
+  /** For work whose size is unknown, or which a few splits may multiply. */
+  private static final int MODEST_PARALLELISM = 4;
+
+  /** Calls are far slower than a scan, and each open split holds memory while it waits. */
+  private static final int MAX_SCAN_DRIVERS_BEFORE_CALLS = 2;
+
+  /** What all the senders to one reader may have outstanding, between the two bounds for each. */
+  private static final int READER_WINDOW_BYTES = 2 << 20;
+
+  private static final int MIN_WINDOW_BYTES = 32 << 10;
+  private static final int MAX_WINDOW_BYTES = 1 << 20;
+
+  private final Statement statement;
+  private final List<Fragment> fragments;
+  private final List<Peer> workers;
+  private final int planSplits;
+  private final long planRows;
+
+  private Layout(Statement statement, List<Peer> workers) {
+    this.statement = statement;
+    this.fragments = statement.plan.fragments();
+    this.workers = workers;
+    List<Split> splits = fragments.stream().flatMap(each -> statement.splits(each).stream()).toList();
+    planSplits = splits.size();
+    planRows = splits.stream().mapToLong(Split::rows).sum();
+  }
+
+  /** A stage for each fragment, by id. A plan that is written in pieces has none for its root. */
+  static List<Stage> of(Statement statement, List<Peer> workers) {
+    Layout layout = new Layout(statement, workers);
+    List<Fragment> fragments = statement.plan.fragments();
+    if (layout.writesInPieces()) {
+      return List.of(layout.stage(fragments.getFirst(), Stage.Kind.PIECES));
+    }
+    List<Stage> stages = fragments.stream().map(each -> layout.stage(each, layout.kind(each))).toList();
+    for (Stage reader : stages) {
+      reader.fragment.remoteSources().forEach(source -> layout.connect(source, reader, stages));
+    }
+    return stages;
+  }
+
+  private boolean writesInPieces() {
+    return fragments.size() == 2
+        && fragments.getLast().root() instanceof RemoteSource
+        && fragments.getFirst().root() instanceof TableWrite
+        && kind(fragments.getFirst()) != Stage.Kind.FIXED;
+  }
+
+  private Stage.Kind kind(Fragment fragment) {
+    if (fragment.placement() != Fragment.Placement.WORKERS
+        || fragment.scan().isEmpty()
+        || fragment.has(RemoteSource.class)) {
+      return Stage.Kind.FIXED;
+    }
+    for (Fragment reader : fragments) {
+      boolean reads =
+          reader.remoteSources().stream()
+              .anyMatch(source -> source.fragments().contains(fragment.id()) && source.mergeKeys().isEmpty());
+      if (reads && reader.placement() == Fragment.Placement.COORDINATOR) {
+        boolean streams =
+            Stream.of(Aggregate.class, Sort.class, TopK.class, TableWrite.class).noneMatch(fragment::has);
+        return streams && (reader.has(Limit.class) || statement.isPaced())
+            ? Stage.Kind.SPARING
+            : Stage.Kind.ELASTIC;
+      }
+    }
+    return Stage.Kind.FIXED;
+  }
+
+  private Stage stage(Fragment fragment, Stage.Kind kind) {
+    List<Split> splits = statement.splits(fragment);
+    long readerBytes = splits.stream().mapToLong(Split::memoryBytes).max().orElse(0);
+    if (fragment.placement() == Fragment.Placement.COORDINATOR) {
+      List<Peer> self = List.of(statement.node.rpc().self());
+      return new Stage(fragment, kind, new TaskSpec.Size(1, 1, 1, readerBytes), self, splits);
+    }
+    int tasks = fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
+    int drivers =
+        planSplits == 0 ? MODEST_PARALLELISM : Math.clamp(planRows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS);
+    int scanDrivers =
+        Math.clamp(
+            Math.ceilDiv(splits.size(), tasks),
+            1,
+            fragment.has(ModelCall.class) ? MAX_SCAN_DRIVERS_BEFORE_CALLS : MAX_DRIVERS);
+    List<Peer> nodes = new ArrayList<>(workers);
+    Collections.rotate(nodes, fragment.id());
+    return new Stage(
+        fragment,
+        kind,
+        new TaskSpec.Size(tasks, drivers, scanDrivers, readerBytes),
+        nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
+        splits);
+  }
+
+  private int tasks(Fragment fragment, int splits) {
+    boolean sharesOutInput =
+        fragment.remoteSources().stream()
+            .flatMap(source -> source.fragments().stream())
+            .anyMatch(id -> fragments.get(id).output().kind() != Partitioning.Kind.BROADCAST);
+    return Math.clamp(sharesOutInput ? Math.max(MODEST_PARALLELISM, planSplits) : splits, 1, workers.size());
+  }
+
+  private void connect(RemoteSource source, Stage reader, List<Stage> stages) {
+    List<Stage> senders = source.fragments().stream().map(stages::get).toList();
+    List<Stage.Slot> sending = senders.stream().flatMap(stage -> stage.slots.stream()).toList();
+    int expected = senders.stream().mapToInt(stage -> stage.size.tasks()).sum();
+    int window = Math.clamp(READER_WINDOW_BYTES / Math.max(1, expected), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    boolean merged = !source.mergeKeys().isEmpty();
+    // A stage that may add tasks counts as one more sender, until it will add none.
+    int ends = sending.size() + (int) senders.stream().filter(stage -> stage.kind != Stage.Kind.FIXED).count();
+    boolean gathered =
+        senders.stream().allMatch(stage -> stage.fragment.output().kind() == Partitioning.Kind.GATHER);
+    for (Stage.Slot slot : reader.slots) {
+      List<Long> outlets =
+          Stream.generate(statement.scheduler::nextId).limit(merged ? sending.size() : 1).toList();
+      slot.inputs().add(new TaskSpec.Input(outlets, merged ? 1 : ends, gathered));
+      for (int i = 0; i < sending.size(); i++) {
+        sending.get(i).targets().add(new TaskSpec.Target(slot.node(), outlets.get(merged ? i : 0), window));
+      }
+    }
+  }
+}

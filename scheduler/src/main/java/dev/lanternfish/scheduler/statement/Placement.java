@@ -1,0 +1,93 @@
+package dev.lanternfish.scheduler.statement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.scheduler.protocol.Assignment;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.scheduler.task.RootTies;
+import dev.lanternfish.tables.Split;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An assignment on a node, as its coordinator follows it. */
+final class Placement {
+  final long id;
+  final Peer node;
+  final List<TaskSpec> tasks;
+
+  private final Statement statement;
+  private final Attempt attempt;
+  private final CompletableFuture<Report> ended = new CompletableFuture<>();
+  private volatile Report report = Report.NOTHING_YET;
+
+  Placement(Statement statement, Attempt attempt, Peer node, List<TaskSpec> tasks) {
+    this.id = statement.scheduler.nextId();
+    this.statement = statement;
+    this.attempt = attempt;
+    this.node = node;
+    this.tasks = tasks;
+  }
+
+  boolean isLocal() {
+    return node.equals(statement.node.rpc().self());
+  }
+
+  /** Whether the node admitted the tasks. */
+  CompletableFuture<Boolean> prepare(RootTies ties) {
+    Assignment assignment =
+        new Assignment(id, statement.context, statement.callsModels(), statement.limitSlack / 2, tasks);
+    return isLocal()
+        ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
+        : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);
+  }
+
+  /** Starts the prepared tasks, and follows them until they end. */
+  void start() {
+    statement.scheduler.placements.put(id, this);
+    poll();
+  }
+
+  private void poll() {
+    CompletableFuture<Report> polled =
+        isLocal() ? statement.scheduler.host.poll(id) : statement.node.rpc().call(node, TaskMethods.POLL, id);
+    polled
+        .exceptionally(thrown -> Report.failed(Failure.of(thrown, node)))
+        .thenAccept(
+            latest -> {
+              report = latest;
+              if (latest.ended()) {
+                statement.scheduler.placements.remove(id);
+                ended.complete(latest);
+              } else {
+                poll();
+              }
+            });
+  }
+
+  @Nullable Split nextSplit(int fragment) {
+    return attempt.nextSplit(this, fragment);
+  }
+
+  /** Asks the node to stop the tasks. If it never hears, their lease or the silence ends them. */
+  void stop() {
+    if (isLocal()) {
+      statement.scheduler.host.stop(id);
+    } else if (!ended.isDone()) {
+      statement.node.rpc().call(node, TaskMethods.STOP, id);
+    }
+  }
+
+  Report report() {
+    return report;
+  }
+
+  /** Completes with the last report, which has a failure if the node fell silent. */
+  CompletableFuture<Report> ended() {
+    return ended;
+  }
+}

@@ -1,0 +1,243 @@
+package dev.lanternfish.scheduler.statement;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.tables.Split;
+import io.trino.spi.Page;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Admits a plan, reads its result, and replays it when a node is lost before any row has been
+ * returned. It keeps its id and lease throughout, so a replay pays for no answer again.
+ */
+final class RunningStatement implements Execution {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningStatement.class);
+  private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
+  private static final long FIRST_PAUSE_MILLIS = 2;
+  private static final long LONGEST_PAUSE_MILLIS = 64;
+  private static final long LAST_REPORTS_MILLIS = 1000;
+
+  private final Statement statement;
+  private final BooleanSupplier fresh;
+  private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+  private final AtomicBoolean callsClosed = new AtomicBoolean();
+ private final boolean writes;
+
+  /** A write's result, which is held until it is whole. */
+  private final ArrayDeque<Page> files = new ArrayDeque<>();
+
+  private volatile @Nullable Attempt attempt;
+  private volatile @Nullable StatementCalls calls;
+  private volatile boolean queued;
+  private volatile boolean finished;
+  private volatile long returnedRows;
+  private volatile long splitRows;
+  private boolean opened;
+  private int losses;
+  private long callsAtLastLoss;
+
+  RunningStatement(Statement statement, BooleanSupplier fresh) {
+    this.statement = statement;
+    this.fresh = fresh;
+    this.writes = statement.has(TableWrite.class);
+  }
+
+  @Override
+  public void want(long totalRows) {
+    if (opened) {
+      statement.demand.raiseTo(totalRows);
+    } else if (!writes) {
+      statement.demand = new Demand(totalRows);
+    }
+  }
+
+  @Override
+  public @Nullable Page nextPage() {
+    statement.demand.raiseTo(returnedRows + 1);
+    try {
+      while (!finished) {
+        Attempt current = attempt == null ? admit() : attempt;
+        CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
+        Page page = current.result.poll();
+        checkCancelled();
+        if (current.failure.isDone()) {
+          recover(current);
+        } else if (page != null && !writes) {
+          returnedRows += page.getPositionCount();
+          return page;
+        } else if (page != null) {
+          files.add(page);
+        } else if (current.result.isDrained()) {
+          current.stop();
+          current.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS).join();
+          finished = true;
+          close();
+        }
+      }
+      return files.poll();
+    } catch (RuntimeException e) {
+      cancel(SqlException.from(e));
+      throw e;
+    }
+  }
+
+  private void open() {
+    opened = true;
+    splitRows =
+        statement.plan.fragments().stream()
+            .flatMap(fragment -> statement.splits(fragment).stream())
+            .mapToLong(Split::rows)
+            .sum();
+    if (statement.usesWorkers() || statement.callsModels()) {
+      StatementLeases.Grant grant = statement.node.cluster().leases().grant(statement.context.id(), fresh);
+      cancelled.thenRun(grant::close);
+    }
+    if (statement.callsModels()) {
+      boolean limited = !statement.plan.limitedSites().isEmpty() || statement.isPaced();
+      long hedges = limited ? Math.ceilDiv(statement.limitSlack, 2) : Long.MAX_VALUE;
+      calls = statement.node.calls().open(statement.context, CallStats.ZERO, hedges);
+    }
+  }
+
+  /** An attempt that has started or has failed. */
+  private Attempt admit() {
+    checkCancelled();
+    if (!opened) {
+      open();
+    }
+    Attempt tried = tryAttempt();
+    if (tried != null) {
+      return tried;
+    }
+    queued = true;
+    Scheduler scheduler = statement.scheduler;
+    try (AdmissionLine.Place place = (statement.callsModels() ? scheduler.callingLine : scheduler.plainLine).join()) {
+      CompletableFuture.anyOf(place.reached(), cancelled).join();
+      for (long millis = FIRST_PAUSE_MILLIS; ; millis = Math.min(2 * millis, LONGEST_PAUSE_MILLIS)) {
+        tried = tryAttempt();
+        if (tried != null) {
+          return tried;
+        }
+        pause(millis);
+      }
+    } finally {
+      queued = false;
+    }
+  }
+
+  /** Null if some node had no room. */
+  private @Nullable Attempt tryAttempt() {
+    checkCancelled();
+    Attempt tried = new Attempt(statement, Layout.of(statement, awaitWorkers()));
+    if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
+      return null;
+    }
+    attempt = tried;
+    cancelled.thenRun(tried::discard);
+    // The reader may be stalled, and the calls must not wait for it to learn of the failure.
+    tried.failure.thenAccept(
+        failure -> {
+          if (!failure.retryable()) {
+            cancel(failure.toException());
+          }
+        });
+    return tried;
+  }
+
+  private List<Peer> awaitWorkers() {
+    long deadline = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
+    while (true) {
+      List<Peer> workers = statement.workers.usable();
+      if (!workers.isEmpty() || !statement.usesWorkers()) {
+        return workers;
+      }
+      if (!statement.context.job() && System.nanoTime() - deadline > 0) {
+        throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
+      }
+      pause(LONGEST_PAUSE_MILLIS);
+    }
+  }
+
+  /** Clears the way for a replay, or throws if there can be none. */
+  private void recover(Attempt lost) {
+    Failure failure = lost.failure.join();
+    lost.discard();
+    // An attempt that bought new answers got somewhere, since the next will not wait for them.
+    long callsNow = calls == null ? 0 : calls.total().calls();
+    losses = callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
+    callsAtLastLoss = callsNow;
+    boolean usedUp = losses > statement.maxLosses() || lost.writesInPieces();
+    if (!failure.retryable() || (usedUp && failure.cause() == Failure.Cause.STORE)) {
+      throw failure.toException();
+    }
+    if (usedUp || returnedRows > 0 || (statement.readsCoordinatorRows() && lost.wasStarted())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "%s; the statement could not go on and has changed nothing, so it can be run again".formatted(failure.message()));
+    }
+    LOG.warn("query {}: replaying: {}", statement.context.id(), failure.message());
+    statement.workers.blame(failure);
+    files.clear();
+    attempt = null;
+  }
+
+  private void pause(long millis) {
+    CompletableFuture.anyOf(cancelled, new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS)).join();
+    checkCancelled();
+  }
+
+  private void checkCancelled() {
+    if (cancelled.isDone()) {
+      throw cancelled.join();
+    }
+  }
+
+  @Override
+  public void cancel(SqlException reason) {
+    cancelled.complete(reason);
+  }
+
+  @Override
+  public ExecutionStats stats() {
+    Attempt current = attempt;
+    StatementCalls books = calls;
+    Tally tally = new Tally(statement.plan, current == null ? List.of() : current.reports());
+    return new ExecutionStats(
+        queued,
+        finished ? 1 : Math.min(0.99, tally.processedRows() / Math.max(1.0, splitRows)),
+        writes ? tally.writtenRows() : returnedRows,
+        current == null || cancelled.isDone() ? 0 : tally.bufferedBytes() + current.resultBytes(),
+        tally.rowsByNode(),
+        books == null ? Map.of() : books.bySite(),
+        tally.failedRows());
+  }
+
+  @Override
+  public void close() {
+    cancel(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
+    StatementCalls books = calls;
+    if (books != null && callsClosed.compareAndSet(false, true)) {
+      books.close();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.lanternfish.scheduler.statement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.StatementRunner;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import dev.lanternfish.scheduler.task.TaskHost;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** Runs the plans of one coordinator. */
+public final class Scheduler implements StatementRunner {
+  final TaskHost host;
+  final Map<Long, Placement> placements = new ConcurrentHashMap<>();
+
+  /** Statements that call models wait apart, so a stalled gateway holds up no plain SQL. */
+  final AdmissionLine plainLine = new AdmissionLine();
+
+  final AdmissionLine callingLine = new AdmissionLine();
+
+  /** Counting from a random start keeps the ids of different coordinators and lives apart. */
+  private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
+
+  public Scheduler(TaskHost host) {
+    this.host = host;
+    host.node()
+        .rpc()
+        .handle(
+            TaskMethods.NEXT_SPLIT,
+            (from, request) -> {
+              Placement placement = placements.get(request.assignment());
+              // Never "no more splits": a task that was given up must not look finished.
+              if (placement == null) {
+                throw new PeerLostException(from, "its tasks were given up");
+              }
+              return completedFuture(new TaskMethods.NextSplit(placement.nextSplit(request.fragment())));
+            });
+  }
+
+  @Override
+  public Execution start(
+      DistributedPlan plan, StatementContext context, CoordinatorRows rows, BooleanSupplier fresh) {
+    return new RunningStatement(new Statement(this, plan, context, rows), fresh);
+  }
+
+  long nextId() {
+    return ids.incrementAndGet();
+  }
+}

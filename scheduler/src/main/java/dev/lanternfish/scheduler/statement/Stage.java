@@ -1,0 +1,53 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.Split;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One fragment in one attempt: its first tasks, their exchanges, and the splits yet to be read. */
+final class Stage {
+  /** One task's node and exchanges. */
+  record Slot(Peer node, List<TaskSpec.Input> inputs, List<TaskSpec.Target> targets) {}
+
+  enum Kind {
+    /** Other tasks count on its tasks, so it keeps those that it starts with. */
+    FIXED,
+    /** A scan that feeds the coordinator. Tasks are added as workers come and have room. */
+    ELASTIC,
+    /** An elastic scan whose reader may soon have enough. It grows only while the reader waits. */
+    SPARING,
+    /** An elastic scan that writes files. A task that is lost is done again, alone. */
+    PIECES
+  }
+
+  final Fragment fragment;
+  final Kind kind;
+  final TaskSpec.Size size;
+  final List<Slot> slots;
+  final ArrayDeque<Split> splits;
+
+  Stage(Fragment fragment, Kind kind, TaskSpec.Size size, List<Peer> nodes, List<Split> splits) {
+    this.fragment = fragment;
+    this.kind = kind;
+    this.size = size;
+    this.slots = nodes.stream().map(node -> new Slot(node, new ArrayList<>(), new ArrayList<>())).toList();
+    this.splits = new ArrayDeque<>(splits);
+  }
+
+  Stream<TaskSpec> firstTasksOn(Peer node) {
+    TaskSpec.Size first = kind == Kind.SPARING ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
+    return slots.stream()
+        .filter(slot -> slot.node().equals(node))
+        .map(slot -> new TaskSpec(fragment, first, slot.inputs(), slot.targets()));
+  }
+
+  /** A further task of a stage that is not fixed. */
+  TaskSpec anotherTask() {
+    return new TaskSpec(fragment, size, List.of(), slots.getFirst().targets());
+  }
+}

@@ -1,0 +1,85 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.task.NodeServices;
+import dev.lanternfish.tables.Split;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What all the attempts at one plan share. */
+final class Statement {
+  private static final int JOB_LOSSES = 20;
+  private static final int QUERY_LOSSES = 5;
+
+  final Scheduler scheduler;
+  final NodeServices node;
+  final DistributedPlan plan;
+  final StatementContext context;
+  final CoordinatorRows rows;
+  final Workers workers;
+
+  /** Replaced, if at all, before the first attempt. */
+  Demand demand = Demand.all();
+
+  /** The LIMIT promise's W x B, which model predicates and hedges share. */
+  final long limitSlack;
+
+  private final Map<Integer, List<Split>> splits = new HashMap<>();
+
+  Statement(Scheduler scheduler, DistributedPlan plan, StatementContext context, CoordinatorRows rows) {
+    this.scheduler = scheduler;
+    this.node = scheduler.host.node();
+    this.plan = plan;
+    this.context = context;
+    this.rows = rows;
+    this.workers = new Workers(node.cluster().membership());
+    this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
+  }
+
+  /** Blocks the first time. Every attempt reads the same splits. */
+  List<Split> splits(Fragment fragment) {
+    return splits.computeIfAbsent(
+        fragment.id(),
+        _ ->
+            fragment
+                .scan()
+                .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
+                .map(node.storage()::splits)
+                .orElse(List.of()));
+  }
+
+  boolean callsModels() {
+    return !plan.callSites().isEmpty();
+  }
+
+  boolean isPaced() {
+    return demand.rows() != Limit.ALL;
+  }
+
+  boolean usesWorkers() {
+    return plan.fragments().stream().anyMatch(each -> each.placement() != Fragment.Placement.COORDINATOR);
+  }
+
+  boolean readsCoordinatorRows() {
+    return plan.fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .anyMatch(scan -> scan.source() instanceof ScanSource.Coordinator);
+  }
+
+  boolean has(Class<? extends PlanNode> kind) {
+    return plan.fragments().stream().anyMatch(fragment -> fragment.has(kind));
+  }
+
+  /** How often the same work may be lost. Past that, it may be what kills the workers. */
+  int maxLosses() {
+    return context.job() ? JOB_LOSSES : QUERY_LOSSES;
+  }
+}

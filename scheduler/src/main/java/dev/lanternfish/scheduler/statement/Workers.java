@@ -1,0 +1,62 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.scheduler.protocol.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The workers that one statement may use: the active ones, less those that just failed it. */
+final class Workers {
+  /** Longer than the keeper takes to drop a silent node. */
+  private static final Duration AFTER_LOSS = Duration.ofSeconds(5);
+
+  private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(60);
+  private static final Duration IF_NO_OTHER = Duration.ofSeconds(1);
+
+  private record Blame(long nanos, Duration lasts) {}
+
+  private final Membership membership;
+  private final Map<Peer, Blame> blamed = new ConcurrentHashMap<>();
+
+  Workers(Membership membership) {
+    this.membership = membership;
+  }
+
+  /** In random order, so that small statements spread over the cluster. */
+  List<Peer> usable() {
+    List<Peer> active = membership.activeWorkers().stream().map(Member::peer).toList();
+    List<Peer> usable = new ArrayList<>(active);
+    usable.removeIf(peer -> isBlamed(peer, false));
+    if (usable.isEmpty()) {
+      usable.addAll(active);
+      usable.removeIf(peer -> isBlamed(peer, true));
+    }
+    Collections.shuffle(usable);
+    return usable;
+  }
+
+  private boolean isBlamed(Peer peer, boolean desperate) {
+    Blame blame = blamed.get(peer);
+    return blame != null
+        && System.nanoTime() - blame.nanos() < (desperate ? IF_NO_OTHER : blame.lasts()).toNanos();
+  }
+
+  boolean anyActive() {
+    return !membership.activeWorkers().isEmpty();
+  }
+
+  boolean isDraining(Peer peer) {
+    return membership.member(peer.name()).filter(each -> each.state() == Member.State.DRAINING).isPresent();
+  }
+
+  void blame(Failure failure) {
+    Duration lasts = failure.cause() == Failure.Cause.STORE ? AFTER_STORE_FAILURE : AFTER_LOSS;
+    blamed.put(failure.node(), new Blame(System.nanoTime(), lasts));
+  }
+}

@@ -1,0 +1,2 @@
+/** The coordinator's side: places a plan's tasks, feeds them splits, and recovers lost work. */
+package dev.lanternfish.scheduler.statement;
