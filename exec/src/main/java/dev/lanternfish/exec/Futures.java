@@ -8,9 +8,11 @@ public final class Futures {
   private Futures() {}
 
   /** Completes the result once all parts have, or fails it as soon as any fails. */
-  public static void allOrFirstFailure(List<CompletableFuture<Void>> parts, CompletableFuture<Void> result) {
+  public static void allOrFirstFailure(
+      List<CompletableFuture<Void>> parts, CompletableFuture<Void> result) {
     parts.forEach(part -> passFailure(part, result));
-    CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new)).thenRun(() -> result.complete(null));
+    CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenRun(() -> result.complete(null));
   }
 
   public static void passFailure(CompletableFuture<?> from, CompletableFuture<?> to) {

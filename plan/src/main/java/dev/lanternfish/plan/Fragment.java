@@ -24,7 +24,10 @@ public record Fragment(int id, PlanNode root, Placement placement, Partitioning 
 
   /** In the order of the root's descendants. */
   public List<RemoteSource> remoteSources() {
-    return root.descendants().filter(RemoteSource.class::isInstance).map(RemoteSource.class::cast).toList();
+    return root.descendants()
+        .filter(RemoteSource.class::isInstance)
+        .map(RemoteSource.class::cast)
+        .toList();
   }
 
   public boolean has(Class<? extends PlanNode> kind) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.scheduler;
 
-import java.util.function.BooleanSupplier;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
+import java.util.function.BooleanSupplier;
 
 /** Runs plans from a coordinator. It opens the statement's lease and call accounts itself. */
 public interface StatementRunner {
@@ -12,5 +12,6 @@ public interface StatementRunner {
    *
    * @param fresh asked at each renewal of the lease; while it is false, the calls pause
    */
-  Execution start(DistributedPlan plan, StatementContext context, CoordinatorRows rows, BooleanSupplier fresh);
+  Execution start(
+      DistributedPlan plan, StatementContext context, CoordinatorRows rows, BooleanSupplier fresh);
 }

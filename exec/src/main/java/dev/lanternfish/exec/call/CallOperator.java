@@ -70,14 +70,16 @@ final class CallOperator implements Operator {
   private CompletableFuture<?> blocked = NOT_BLOCKED;
   private CompletableFuture<?> nextRaise = NOT_BLOCKED;
 
-  CallOperator(OperatorContext context, ModelCall node, Demand demand, CallEnvironment environment) {
+  CallOperator(
+      OperatorContext context, ModelCall node, Demand demand, CallEnvironment environment) {
     this.node = node;
     this.demand = demand;
     settings = context.statement().models();
     counters = environment.counters();
     slack = node.steps().stream().anyMatch(step -> step.keep() != null) ? environment.slack() : 0;
     memory = context.memory();
-    maxBytes = Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
+    maxBytes =
+        Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
     route = new Route(node, context.statement());
     double rate = AskWindow.rowsPerSecond(node.asks());
     double firstRows = rate / environment.tasks();
@@ -161,7 +163,8 @@ final class CallOperator implements Operator {
     long wish = Math.min(credits, page.getPositionCount() - inputPosition);
     long room = window.rows() - waitingRows;
     long rowBytes =
-        Math.max(bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
+        Math.max(
+            bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
     int subBatch = settings.subBatch();
     // The first sub-batch shows how large the arguments are.
     long most = startedRows == 0 ? subBatch : Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Plans a {@link ModelCall}: a bounded buffer ends the local pipeline, and a call pipeline starts. */
+/**
+ * Plans a {@link ModelCall}: a bounded buffer ends the local pipeline, and a call pipeline starts.
+ */
 public final class CallOperators implements OperatorPlanner {
   private final CallEnvironment environment;
 
@@ -58,6 +60,7 @@ public final class CallOperators implements OperatorPlanner {
             call.keepOrder(),
             call.limit());
     return List.of(
-        predicates, new ModelCall(predicates, later, call.outputs(), call.keepOrder(), call.limit()));
+        predicates,
+        new ModelCall(predicates, later, call.outputs(), call.keepOrder(), call.limit()));
   }
 }

@@ -7,7 +7,6 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-
 import dev.lanternfish.plan.Ask;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
@@ -53,7 +52,8 @@ final class Question {
     List<@Nullable List<Object>> byRow = new ArrayList<>(Collections.nCopies(rows, null));
     Selector.Selected guarded = arguments.select(wide);
     int[] positions = guarded.positions();
-    Block[] blocks = IntStream.range(0, types.size()).mapToObj(guarded.values()::getBlock).toArray(Block[]::new);
+    Block[] blocks =
+        IntStream.range(0, types.size()).mapToObj(guarded.values()::getBlock).toArray(Block[]::new);
     @Nullable Object[] previous = new Object[blocks.length];
     for (int row = 0; row < positions.length; row++) {
       @Nullable Object[] values = new Object[blocks.length];

@@ -3,7 +3,6 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowCodec;
-
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.ModelCall;
 import io.trino.spi.Page;
@@ -60,7 +59,10 @@ final class Route {
         column += 2;
       }
       questions.add(compiled);
-      keeps.add(step.keep() == null ? null : new Selector(step.keep(), List.of(), wideTypes.size(), statement));
+      keeps.add(
+          step.keep() == null
+              ? null
+              : new Selector(step.keep(), List.of(), wideTypes.size(), statement));
     }
     firstColumns.add(column);
   }
@@ -85,7 +87,8 @@ final class Route {
   private Stop stop(Key key) {
     BitSet known = new BitSet();
     known.set(0, inputColumns);
-    key.done().stream().forEach(step -> known.set(firstColumns.get(step), firstColumns.get(step + 1)));
+    key.done().stream()
+        .forEach(step -> known.set(firstColumns.get(step), firstColumns.get(step + 1)));
     BitSet done = (BitSet) key.done().clone();
     done.set(key.step());
     BitSet live = order.readAfter(done);
@@ -119,11 +122,17 @@ final class Route {
       wide[stop.carried().get(i)] = carried[i];
     }
     IntStream.range(0, stop.questions().size())
-        .forEach(i -> stop.questions().get(i).fill(wide, rows.stream().map(row -> row.answers[i]).toList()));
+        .forEach(
+            i ->
+                stop.questions()
+                    .get(i)
+                    .fill(wide, rows.stream().map(row -> row.answers[i]).toList()));
     return new Page(rows.size(), wide);
   }
 
   private Block[] allNull(int rows) {
-    return nulls.stream().map(value -> RunLengthEncodedBlock.create(value, rows)).toArray(Block[]::new);
+    return nulls.stream()
+        .map(value -> RunLengthEncodedBlock.create(value, rows))
+        .toArray(Block[]::new);
   }
 }

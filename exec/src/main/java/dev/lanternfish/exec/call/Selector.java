@@ -23,7 +23,8 @@ final class Selector {
 
   private final PageProcessor processor;
 
-  Selector(@Nullable Expr condition, List<Expr> expressions, int columns, StatementContext statement) {
+  Selector(
+      @Nullable Expr condition, List<Expr> expressions, int columns, StatementContext statement) {
     List<Expr> withPosition = new ArrayList<>(expressions);
     withPosition.add(new Expr.ColumnRef(columns, SqlType.BIGINT));
     processor = new PageProcessor(condition, withPosition, statement);

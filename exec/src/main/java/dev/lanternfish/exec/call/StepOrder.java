@@ -54,7 +54,8 @@ final class StepOrder {
       steps.add(step);
       step.reads.stream()
           .filter(column -> column >= firstAnswer)
-          .forEach(column -> step.needs.or(steps.get(stepOfColumn.get(column - firstAnswer)).needs));
+          .forEach(
+              column -> step.needs.or(steps.get(stepOfColumn.get(column - firstAnswer)).needs));
     }
   }
 
@@ -87,7 +88,9 @@ final class StepOrder {
   int next(BitSet done) {
     BitSet best = null;
     double bestRank = Double.NaN;
-    for (int index = done.nextClearBit(0); index < steps.size(); index = done.nextClearBit(index + 1)) {
+    for (int index = done.nextClearBit(0);
+        index < steps.size();
+        index = done.nextClearBit(index + 1)) {
       Step step = steps.get(index);
       if (step.filters) {
         BitSet missing = (BitSet) step.needs.clone();

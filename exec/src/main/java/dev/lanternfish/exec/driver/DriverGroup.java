@@ -31,7 +31,8 @@ public final class DriverGroup {
         drivers.add(driver);
       }
     }
-    List<Driver> last = drivers.subList(drivers.size() - pipelines.getLast().drivers(), drivers.size());
+    List<Driver> last =
+        drivers.subList(drivers.size() - pipelines.getLast().drivers(), drivers.size());
     Futures.allOrFirstFailure(last.stream().map(Driver::done).toList(), done);
     done.whenComplete((_, _) -> stopDrivers());
   }

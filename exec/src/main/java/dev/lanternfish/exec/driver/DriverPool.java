@@ -2,10 +2,8 @@ package dev.lanternfish.exec.driver;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,6 @@ public final class DriverPool implements AutoCloseable {
     }
   }
 
-  
   private final Map<String, Share> shares = new HashMap<>();
   private final TreeSet<Share> waiting =
       new TreeSet<>(
@@ -61,8 +58,6 @@ public final class DriverPool implements AutoCloseable {
       builder.start(this::work);
     }
   }
-
-  
 
   /** Starts a driver, and returns what wakes it. */
   synchronized Runnable start(Driver driver) {

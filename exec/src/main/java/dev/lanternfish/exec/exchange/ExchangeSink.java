@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The last operator of a pipeline: it hands pages to inlets, and pushes back when they are full. */
+/**
+ * The last operator of a pipeline: it hands pages to inlets, and pushes back when they are full.
+ */
 public abstract sealed class ExchangeSink implements Operator
     permits ExchangeSink.ToAll, ExchangeSink.ToAny, HashSink {
   protected final List<? extends Inlet> inlets;

@@ -21,7 +21,9 @@ public final class HashSink extends ExchangeSink {
   /** Rows that trickle in, as answers do, go on after this long. */
   private static final long MAX_DELAY_MILLIS = 100;
 
-  /** The rows of one task all agree in what picked the task, so drivers must go by something else. */
+  /**
+   * The rows of one task all agree in what picked the task, so drivers must go by something else.
+   */
   public enum Level {
     TASKS(0x9E3779B97F4A7C15L),
     DRIVERS(0xC2B2AE3D27D4EB4FL);
@@ -34,7 +36,7 @@ public final class HashSink extends ExchangeSink {
   }
 
   private final int[] keys;
- private final List<SqlType> keyTypes;
+  private final List<SqlType> keyTypes;
   private final Level level;
   private final Reservation memory;
   private final List<PageBuilder> buffers;
@@ -42,10 +44,14 @@ public final class HashSink extends ExchangeSink {
   private CompletableFuture<?> due = NOT_BLOCKED;
 
   public HashSink(
-      List<? extends Inlet> inlets, List<SqlType> types, List<Integer> keys, Level level, Reservation memory) {
+      List<? extends Inlet> inlets,
+      List<SqlType> types,
+      List<Integer> keys,
+      Level level,
+      Reservation memory) {
     super(inlets);
     this.keys = keys.stream().mapToInt(Integer::intValue).toArray();
- this.keyTypes = keys.stream().map(types::get).toList();
+    this.keyTypes = keys.stream().map(types::get).toList();
     this.level = level;
     this.memory = memory;
     this.buffers =
@@ -99,7 +105,10 @@ public final class HashSink extends ExchangeSink {
             .get(target)
             .getBlockBuilder(column)
             .appendPositions(
-                block.getUnderlyingValueBlock(), positions, starts[target], starts[target + 1] - starts[target]);
+                block.getUnderlyingValueBlock(),
+                positions,
+                starts[target],
+                starts[target + 1] - starts[target]);
       }
     }
   }

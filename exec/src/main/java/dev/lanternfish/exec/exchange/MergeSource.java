@@ -49,14 +49,18 @@ public final class MergeSource implements SourceOperator {
 
   @Override
   public @Nullable Page getOutput() {
-    while (!output.isFull() && output.getPositionCount() < PAGE_ROWS && refill() && !cursors.isEmpty()) {
+    while (!output.isFull()
+        && output.getPositionCount() < PAGE_ROWS
+        && refill()
+        && !cursors.isEmpty()) {
       Cursor cursor = requireNonNull(cursors.poll());
       output.declarePosition();
       for (int column = 0; column < cursor.page.getChannelCount(); column++) {
         Block block = cursor.page.getBlock(column);
         output
             .getBlockBuilder(column)
-            .append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(cursor.position));
+            .append(
+                block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(cursor.position));
       }
       if (++cursor.position < cursor.page.getPositionCount()) {
         cursors.add(cursor);

@@ -16,14 +16,17 @@ public final class RowOrder {
     columns = keys.stream().mapToInt(SortKey::column).toArray();
     orders =
         keys.stream()
-            .map(key -> Ordering.ofBlocks(types.get(key.column()), key.descending(), key.nullsFirst()))
+            .map(
+                key ->
+                    Ordering.ofBlocks(types.get(key.column()), key.descending(), key.nullsFirst()))
             .toArray(BlockOrder[]::new);
   }
 
   public int compare(Page left, int leftRow, Page right, int rightRow) {
     for (int i = 0; i < columns.length; i++) {
       int order =
-          orders[i].compare(left.getBlock(columns[i]), leftRow, right.getBlock(columns[i]), rightRow);
+          orders[i].compare(
+              left.getBlock(columns[i]), leftRow, right.getBlock(columns[i]), rightRow);
       if (order != 0) {
         return order;
       }

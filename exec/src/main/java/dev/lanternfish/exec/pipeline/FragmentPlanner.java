@@ -34,7 +34,8 @@ public final class FragmentPlanner implements TaskPlanner {
    * @param drivers how many drivers a pipeline may have
    * @param planners asked in turn about each node
    */
-  public FragmentPlanner(PlanNode root, TaskContext task, int drivers, List<OperatorPlanner> planners) {
+  public FragmentPlanner(
+      PlanNode root, TaskContext task, int drivers, List<OperatorPlanner> planners) {
     this.task = task;
     this.drivers = drivers;
     this.planners = planners;
@@ -93,7 +94,8 @@ public final class FragmentPlanner implements TaskPlanner {
     end(
         input.then(
             HashSink.BUFFER_BYTES,
-            context -> new HashSink(queues.get(), types, keys, HashSink.Level.DRIVERS, context.memory())));
+            context ->
+                new HashSink(queues.get(), types, keys, HashSink.Level.DRIVERS, context.memory())));
     return new Pipeline(drivers)
         .then(context -> new ExchangeSource(queues.get().get(context.driver())));
   }
@@ -103,7 +105,8 @@ public final class FragmentPlanner implements TaskPlanner {
     queueBytes += count * QUEUE_BYTES;
     return Suppliers.memoize(
         () ->
-            Stream.generate(() -> new PageQueue(task.memory().reserve(QUEUE_BYTES), QUEUE_BYTES, writers))
+            Stream.generate(
+                    () -> new PageQueue(task.memory().reserve(QUEUE_BYTES), QUEUE_BYTES, writers))
                 .limit(count)
                 .toList());
   }

@@ -30,10 +30,15 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
     this.statement = statement;
     arguments =
         new PageProcessor(
-            null, node.functions().stream().flatMap(each -> each.arguments().stream()).toList(), statement);
+            null,
+            node.functions().stream().flatMap(each -> each.arguments().stream()).toList(),
+            statement);
     generated =
         new PageBuilder(
-            node.types().stream().skip(node.input().types().size()).map(SqlType::blockType).toList());
+            node.types().stream()
+                .skip(node.input().types().size())
+                .map(SqlType::blockType)
+                .toList());
   }
 
   @Override
@@ -123,7 +128,9 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
         List<?> values = sets.get(i).hasNext() ? sets.get(i).next() : null;
         for (int field = 0; field < types.size(); field++) {
           Values.write(
-              types.get(field), generated.getBlockBuilder(column++), values == null ? null : values.get(field));
+              types.get(field),
+              generated.getBlockBuilder(column++),
+              values == null ? null : values.get(field));
         }
       }
       if (node.ordinality()) {

@@ -43,7 +43,9 @@ public final class StreamingOperators implements OperatorPlanner {
                   .plan(generate.input())
                   .then(_ -> new StreamingOperator(new GeneratedPages(generate, statement)));
           case GroupingSets sets ->
-              planner.plan(sets.input()).then(_ -> new StreamingOperator(new GroupingSetPages(sets)));
+              planner
+                  .plan(sets.input())
+                  .then(_ -> new StreamingOperator(new GroupingSetPages(sets)));
           case ValueRows values -> new Pipeline(1).then(_ -> source(values, statement));
           default -> null;
         });
@@ -58,7 +60,9 @@ public final class StreamingOperators implements OperatorPlanner {
     List<Page> pages =
         Lists.transform(
             Lists.partition(values.rows(), VALUE_ROWS_PER_PAGE),
-            rows -> Values.page(values.types(), rows.stream().map(row -> evaluate(row, statement)).toList()));
+            rows ->
+                Values.page(
+                    values.types(), rows.stream().map(row -> evaluate(row, statement)).toList()));
     return new PagesSource(pages.iterator());
   }
 

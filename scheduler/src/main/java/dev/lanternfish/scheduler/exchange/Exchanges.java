@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.exchange;
 
-import java.util.Optional;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Rpc;
@@ -10,6 +9,7 @@ import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -38,12 +38,15 @@ public final class Exchanges {
     return outlet;
   }
 
-  public Optional<RemoteOutlet> outlet(long id) { return Optional.ofNullable(outlets.get(id)); }
+  public Optional<RemoteOutlet> outlet(long id) {
+    return Optional.ofNullable(outlets.get(id));
+  }
 
-/** Sends nothing until it is opened. */
+  /** Sends nothing until it is opened. */
   public RemoteInlet createInlet(TaskSpec.Target target, int writers, Reservation memory) {
     long id = inletIds.incrementAndGet();
-    RemoteInlet inlet = new RemoteInlet(id, target, writers, memory, () -> rpc.link(target.peer(), TOPIC));
+    RemoteInlet inlet =
+        new RemoteInlet(id, target, writers, memory, () -> rpc.link(target.peer(), TOPIC));
     inlets.put(id, inlet);
     inlet.delivered().whenComplete((_, _) -> inlets.remove(id));
     return inlet;

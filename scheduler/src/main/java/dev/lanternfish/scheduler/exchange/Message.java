@@ -28,10 +28,15 @@ enum Message {
 
   void send(Link link, long outlet, long inlet, Slice page) {
     link.send(
-        Unpooled.wrappedBuffer(header(link, outlet, inlet), Unpooled.wrappedBuffer(page.toByteBuffer())));
+        Unpooled.wrappedBuffer(
+            header(link, outlet, inlet), Unpooled.wrappedBuffer(page.toByteBuffer())));
   }
 
   private ByteBuf header(Link link, long outlet, long inlet) {
-    return link.allocator().buffer(HEADER_BYTES).writeByte(ordinal()).writeLong(outlet).writeLong(inlet);
+    return link.allocator()
+        .buffer(HEADER_BYTES)
+        .writeByte(ordinal())
+        .writeLong(outlet)
+        .writeLong(inlet);
   }
 }

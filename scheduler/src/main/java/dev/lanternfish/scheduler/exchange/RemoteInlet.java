@@ -38,7 +38,8 @@ public final class RemoteInlet implements Inlet {
   private boolean endSent;
   private volatile boolean abandoned;
 
-  RemoteInlet(long id, TaskSpec.Target target, int writers, Reservation memory, Supplier<Link> connect) {
+  RemoteInlet(
+      long id, TaskSpec.Target target, int writers, Reservation memory, Supplier<Link> connect) {
     this.id = id;
     this.target = target;
     this.writers = writers;
@@ -135,7 +136,9 @@ public final class RemoteInlet implements Inlet {
     if (link == null || abandoned || delivered.isDone()) {
       return;
     }
-    while (!unsent.isEmpty() && untakenBytes < target.windowBytes() && untaken.size() < WINDOW_PAGES) {
+    while (!unsent.isEmpty()
+        && untakenBytes < target.windowBytes()
+        && untaken.size() < WINDOW_PAGES) {
       Slice page = unsent.remove();
       unsentBytes -= page.length();
       untakenBytes += page.length();

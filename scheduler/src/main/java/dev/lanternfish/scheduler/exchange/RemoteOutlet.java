@@ -30,7 +30,8 @@ public final class RemoteOutlet implements Outlet {
   private long bytes;
   private int senders;
   private int readers;
-  private boolean awaited; private boolean closed;
+  private boolean awaited;
+  private boolean closed;
 
   RemoteOutlet(long id, int senders, int readers, Reservation memory, Runnable unregister) {
     this.id = id;
@@ -40,9 +41,7 @@ public final class RemoteOutlet implements Outlet {
     this.unregister = unregister;
   }
 
-  
-
-/** Expects one more end. The caller must still be holding back one of those expected so far. */
+  /** Expects one more end. The caller must still be holding back one of those expected so far. */
   public synchronized void addSender() {
     senders++;
   }
@@ -55,7 +54,9 @@ public final class RemoteOutlet implements Outlet {
   }
 
   /** Whether the reader's last look found nothing, and nothing has come since. */
-  public synchronized boolean isAwaited() { return awaited && entries.isEmpty(); }
+  public synchronized boolean isAwaited() {
+    return awaited && entries.isEmpty();
+  }
 
   public synchronized boolean isClosed() {
     return closed;
@@ -93,7 +94,8 @@ public final class RemoteOutlet implements Outlet {
   public @Nullable Page poll() {
     Entry entry;
     synchronized (this) {
-      entry = entries.poll(); awaited = entry == null;
+      entry = entries.poll();
+      awaited = entry == null;
       if (entry == null) {
         return null;
       }

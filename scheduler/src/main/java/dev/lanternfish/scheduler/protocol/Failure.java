@@ -24,11 +24,15 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
   public static Failure of(Throwable thrown, Peer node) {
     SqlException error = SqlException.from(thrown);
     if (error instanceof PeerLostException lost) {
-      return new Failure(Cause.NODE_LOST, lost.peer(), error.state(), String.valueOf(error.getMessage()));
+      return new Failure(
+          Cause.NODE_LOST, lost.peer(), error.state(), String.valueOf(error.getMessage()));
     }
     boolean store = error instanceof StoreException && error.state() == SqlState.IO_ERROR;
     return new Failure(
-        store ? Cause.STORE : Cause.STATEMENT, node, error.state(), String.valueOf(error.getMessage()));
+        store ? Cause.STORE : Cause.STATEMENT,
+        node,
+        error.state(),
+        String.valueOf(error.getMessage()));
   }
 
   public boolean retryable() {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ended whether its tasks have all finished, or have failed or been stopped
  */
-public record Report(boolean ended, @Nullable Failure failure, long bufferedBytes, List<Task> tasks) {
+public record Report(
+    boolean ended, @Nullable Failure failure, long bufferedBytes, List<Task> tasks) {
   public static final Report NOTHING_YET = new Report(false, null, 0, List.of());
 
   /**

@@ -7,7 +7,8 @@ final class AdmissionLine {
   /**
    * @param reached completes when all before it have left
    */
-  record Place(CompletableFuture<Void> reached, CompletableFuture<Void> left) implements AutoCloseable {
+  record Place(CompletableFuture<Void> reached, CompletableFuture<Void> left)
+      implements AutoCloseable {
     @Override
     public void close() {
       // On another thread, or a long run of places that left early would unwind on this stack.

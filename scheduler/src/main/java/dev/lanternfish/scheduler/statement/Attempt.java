@@ -1,11 +1,9 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.function.Consumer;
-import java.util.Collection;
-import dev.lanternfish.core.SqlState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.page.PageCodec;
@@ -14,24 +12,25 @@ import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
-import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.Split;
 import io.airlift.slice.Slices;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One run of a plan. It has ids, exchanges and a result of its own, so no row of another attempt
- * can reach it. A task that fails never signals the end of its rows, so a result that ends is whole.
+ * can reach it. A task that fails never signals the end of its rows, so a result that ends is
+ * whole.
  */
 final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
@@ -54,7 +53,7 @@ final class Attempt {
 
   private final Map<Integer, ElasticStage> elastic = new LinkedHashMap<>();
   private volatile boolean started;
- private boolean stopped;
+  private boolean stopped;
 
   Attempt(Statement statement, List<Stage> stages) {
     this.statement = statement;
@@ -80,13 +79,19 @@ final class Attempt {
       }
     }
     CompletableFuture.anyOf(
-            cancelled, failure, CompletableFuture.allOf(first.values().toArray(CompletableFuture[]::new)))
+            cancelled,
+            failure,
+            CompletableFuture.allOf(first.values().toArray(CompletableFuture[]::new)))
         .join();
     if (!first.values().stream().allMatch(admitted -> admitted.getNow(false))) {
       first.forEach((placement, admitted) -> admitted.thenRun(placement::stop));
       return false;
     }
-    synchronized (this) { started = true; stages.stream().filter(stage -> stage.kind != Stage.Kind.FIXED).forEach(stage -> addElastic(stage, first.keySet()));
+    synchronized (this) {
+      started = true;
+      stages.stream()
+          .filter(stage -> stage.kind != Stage.Kind.FIXED)
+          .forEach(stage -> addElastic(stage, first.keySet()));
       adjust();
       placements.addAll(first.keySet());
     }
@@ -100,7 +105,13 @@ final class Attempt {
     return stages.stream()
         .flatMap(stage -> stage.slots.stream().map(Stage.Slot::node))
         .distinct()
-        .map(node -> new Placement(statement, this, node, stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
+        .map(
+            node ->
+                new Placement(
+                    statement,
+                    this,
+                    node,
+                    stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
         .sorted(Comparator.comparing(placement -> !placement.isLocal()))
         .toList();
   }
@@ -121,12 +132,15 @@ final class Attempt {
     if (stage.kind != Stage.Kind.PIECES) {
       outlet = statement.scheduler.host.outlet(slot.targets().getFirst().outlet());
     }
-    Placement placement = first.stream().filter(each -> each.node.equals(slot.node())).findAny().orElseThrow();
+    Placement placement =
+        first.stream().filter(each -> each.node.equals(slot.node())).findAny().orElseThrow();
     elastic.put(stage.fragment.id(), new ElasticStage(statement, stage, placement, outlet));
   }
 
   private void start(Placement placement) {
-    placement.ended().thenAcceptAsync(report -> onEnded(placement, report), Thread::startVirtualThread);
+    placement
+        .ended()
+        .thenAcceptAsync(report -> onEnded(placement, report), Thread::startVirtualThread);
     placement.start();
   }
 
@@ -152,7 +166,11 @@ final class Attempt {
       }
     }
     boolean sparing = stages.stream().anyMatch(stage -> stage.kind == Stage.Kind.SPARING);
-    statement.scheduler.host.timer().schedule(this::tick, sparing ? SPARING_TICK_MILLIS : TICK_MILLIS, MILLISECONDS);
+    statement
+        .scheduler
+        .host
+        .timer()
+        .schedule(this::tick, sparing ? SPARING_TICK_MILLIS : TICK_MILLIS, MILLISECONDS);
   }
 
   private void tick() {
@@ -177,7 +195,9 @@ final class Attempt {
       // A job waits for workers to come back, and keeps the pieces that it has.
       if (stage.isStarved() && !statement.workers.anyActive() && !statement.context.job()) {
         Peer self = statement.node.rpc().self();
-        fail(new Failure(Failure.Cause.NODE_LOST, self, SqlState.CONNECTION_FAILURE, "no worker is left"));
+        fail(
+            new Failure(
+                Failure.Cause.NODE_LOST, self, SqlState.CONNECTION_FAILURE, "no worker is left"));
       }
     }
   }
@@ -186,7 +206,8 @@ final class Attempt {
     Placement placement = new Placement(statement, this, node, List.of(stage.stage.anotherTask()));
     stage.adding(placement);
     prepare(placement, this::blameOrFail)
-        .thenAcceptAsync(admitted -> onAdded(stage, placement, admitted), Thread::startVirtualThread);
+        .thenAcceptAsync(
+            admitted -> onAdded(stage, placement, admitted), Thread::startVirtualThread);
   }
 
   private void blameOrFail(Failure cause) {
@@ -233,7 +254,11 @@ final class Attempt {
     if (!writesInPieces()) {
       return false;
     }
-    LOG.warn("query {}: redoing a piece of {}: {}", statement.context.id(), placement.node, cause.message());
+    LOG.warn(
+        "query {}: redoing a piece of {}: {}",
+        statement.context.id(),
+        placement.node,
+        cause.message());
     statement.workers.blame(cause);
     placements.remove(placement);
     return elastic.values().iterator().next().retry(placement);
@@ -261,7 +286,8 @@ final class Attempt {
 
   /** Completes once each node has sent its last figures, or been given up. */
   CompletableFuture<Void> lastReports() {
-    return CompletableFuture.allOf(placements.stream().map(Placement::ended).toArray(CompletableFuture[]::new));
+    return CompletableFuture.allOf(
+        placements.stream().map(Placement::ended).toArray(CompletableFuture[]::new));
   }
 
   List<Report> reports() {

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * die. The attempt's lock guards it.
  */
 final class ElasticStage {
-  /** A piece ends once it is this old and this large, which bounds what a lost worker takes with it. */
+  /**
+   * A piece ends once it is this old and this large, which bounds what a lost worker takes with it.
+   */
   private static final Duration PIECE_AGE = Duration.ofSeconds(60);
 
   private static final long PIECE_ROWS = 500_000;
@@ -63,7 +65,10 @@ final class ElasticStage {
     if (reader == null) {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
-    reader.fed &= !stage.splits.isEmpty() && !statement.workers.isDraining(placement.node) && !isRipe(placement, reader);
+    reader.fed &=
+        !stage.splits.isEmpty()
+            && !statement.workers.isDraining(placement.node)
+            && !isRipe(placement, reader);
     if (!reader.fed) {
       return null;
     }
@@ -74,7 +79,8 @@ final class ElasticStage {
   private boolean isRipe(Placement placement, Reader reader) {
     return stage.kind == Stage.Kind.PIECES
         && System.nanoTime() - reader.startNanos > PIECE_AGE.toNanos()
-        && placement.report().tasks().stream().mapToLong(Report.Task::writtenRows).sum() >= PIECE_ROWS;
+        && placement.report().tasks().stream().mapToLong(Report.Task::writtenRows).sum()
+            >= PIECE_ROWS;
   }
 
   /** Doubles a sparing stage if its reader is waiting for it. */
@@ -108,7 +114,10 @@ final class ElasticStage {
     }
     refusedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > AFTER_REFUSAL.toNanos());
     busy.addAll(refusedNanos.keySet());
-    return statement.workers.usable().stream().filter(peer -> !busy.contains(peer)).limit(wanted).toList();
+    return statement.workers.usable().stream()
+        .filter(peer -> !busy.contains(peer))
+        .limit(wanted)
+        .toList();
   }
 
   void adding(Placement placement) {

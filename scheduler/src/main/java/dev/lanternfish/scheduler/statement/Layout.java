@@ -44,7 +44,8 @@ final class Layout {
     this.statement = statement;
     this.fragments = statement.plan.fragments();
     this.workers = workers;
-    List<Split> splits = fragments.stream().flatMap(each -> statement.splits(each).stream()).toList();
+    List<Split> splits =
+        fragments.stream().flatMap(each -> statement.splits(each).stream()).toList();
     planSplits = splits.size();
     planRows = splits.stream().mapToLong(Split::rows).sum();
   }
@@ -56,7 +57,8 @@ final class Layout {
     if (layout.writesInPieces()) {
       return List.of(layout.stage(fragments.getFirst(), Stage.Kind.PIECES));
     }
-    List<Stage> stages = fragments.stream().map(each -> layout.stage(each, layout.kind(each))).toList();
+    List<Stage> stages =
+        fragments.stream().map(each -> layout.stage(each, layout.kind(each))).toList();
     for (Stage reader : stages) {
       reader.fragment.remoteSources().forEach(source -> layout.connect(source, reader, stages));
     }
@@ -79,10 +81,13 @@ final class Layout {
     for (Fragment reader : fragments) {
       boolean reads =
           reader.remoteSources().stream()
-              .anyMatch(source -> source.fragments().contains(fragment.id()) && source.mergeKeys().isEmpty());
+              .anyMatch(
+                  source ->
+                      source.fragments().contains(fragment.id()) && source.mergeKeys().isEmpty());
       if (reads && reader.placement() == Fragment.Placement.COORDINATOR) {
         boolean streams =
-            Stream.of(Aggregate.class, Sort.class, TopK.class, TableWrite.class).noneMatch(fragment::has);
+            Stream.of(Aggregate.class, Sort.class, TopK.class, TableWrite.class)
+                .noneMatch(fragment::has);
         return streams && (reader.has(Limit.class) || statement.isPaced())
             ? Stage.Kind.SPARING
             : Stage.Kind.ELASTIC;
@@ -98,9 +103,12 @@ final class Layout {
       List<Peer> self = List.of(statement.node.rpc().self());
       return new Stage(fragment, kind, new TaskSpec.Size(1, 1, 1, readerBytes), self, splits);
     }
-    int tasks = fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
+    int tasks =
+        fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
     int drivers =
-        planSplits == 0 ? MODEST_PARALLELISM : Math.clamp(planRows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS);
+        planSplits == 0
+            ? MODEST_PARALLELISM
+            : Math.clamp(planRows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS);
     int scanDrivers =
         Math.clamp(
             Math.ceilDiv(splits.size(), tasks),
@@ -121,25 +129,33 @@ final class Layout {
         fragment.remoteSources().stream()
             .flatMap(source -> source.fragments().stream())
             .anyMatch(id -> fragments.get(id).output().kind() != Partitioning.Kind.BROADCAST);
-    return Math.clamp(sharesOutInput ? Math.max(MODEST_PARALLELISM, planSplits) : splits, 1, workers.size());
+    return Math.clamp(
+        sharesOutInput ? Math.max(MODEST_PARALLELISM, planSplits) : splits, 1, workers.size());
   }
 
   private void connect(RemoteSource source, Stage reader, List<Stage> stages) {
     List<Stage> senders = source.fragments().stream().map(stages::get).toList();
     List<Stage.Slot> sending = senders.stream().flatMap(stage -> stage.slots.stream()).toList();
     int expected = senders.stream().mapToInt(stage -> stage.size.tasks()).sum();
-    int window = Math.clamp(READER_WINDOW_BYTES / Math.max(1, expected), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    int window =
+        Math.clamp(READER_WINDOW_BYTES / Math.max(1, expected), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     boolean merged = !source.mergeKeys().isEmpty();
     // A stage that may add tasks counts as one more sender, until it will add none.
-    int ends = sending.size() + (int) senders.stream().filter(stage -> stage.kind != Stage.Kind.FIXED).count();
+    int ends =
+        sending.size()
+            + (int) senders.stream().filter(stage -> stage.kind != Stage.Kind.FIXED).count();
     boolean gathered =
-        senders.stream().allMatch(stage -> stage.fragment.output().kind() == Partitioning.Kind.GATHER);
+        senders.stream()
+            .allMatch(stage -> stage.fragment.output().kind() == Partitioning.Kind.GATHER);
     for (Stage.Slot slot : reader.slots) {
       List<Long> outlets =
           Stream.generate(statement.scheduler::nextId).limit(merged ? sending.size() : 1).toList();
       slot.inputs().add(new TaskSpec.Input(outlets, merged ? 1 : ends, gathered));
       for (int i = 0; i < sending.size(); i++) {
-        sending.get(i).targets().add(new TaskSpec.Target(slot.node(), outlets.get(merged ? i : 0), window));
+        sending
+            .get(i)
+            .targets()
+            .add(new TaskSpec.Target(slot.node(), outlets.get(merged ? i : 0), window));
       }
     }
   }

@@ -40,7 +40,8 @@ final class Placement {
   /** Whether the node admitted the tasks. */
   CompletableFuture<Boolean> prepare(RootTies ties) {
     Assignment assignment =
-        new Assignment(id, statement.context, statement.callsModels(), statement.limitSlack / 2, tasks);
+        new Assignment(
+            id, statement.context, statement.callsModels(), statement.limitSlack / 2, tasks);
     return isLocal()
         ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
         : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);
@@ -54,7 +55,9 @@ final class Placement {
 
   private void poll() {
     CompletableFuture<Report> polled =
-        isLocal() ? statement.scheduler.host.poll(id) : statement.node.rpc().call(node, TaskMethods.POLL, id);
+        isLocal()
+            ? statement.scheduler.host.poll(id)
+            : statement.node.rpc().call(node, TaskMethods.POLL, id);
     polled
         .exceptionally(thrown -> Report.failed(Failure.of(thrown, node)))
         .thenAccept(

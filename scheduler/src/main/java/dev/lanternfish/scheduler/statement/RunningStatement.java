@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.StatementCalls;
@@ -21,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +41,7 @@ final class RunningStatement implements Execution {
   private final BooleanSupplier fresh;
   private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
- private final boolean writes;
+  private final boolean writes;
 
   /** A write's result, which is held until it is whole. */
   private final ArrayDeque<Page> files = new ArrayDeque<>();
@@ -109,7 +109,8 @@ final class RunningStatement implements Execution {
             .mapToLong(Split::rows)
             .sum();
     if (statement.usesWorkers() || statement.callsModels()) {
-      StatementLeases.Grant grant = statement.node.cluster().leases().grant(statement.context.id(), fresh);
+      StatementLeases.Grant grant =
+          statement.node.cluster().leases().grant(statement.context.id(), fresh);
       cancelled.thenRun(grant::close);
     }
     if (statement.callsModels()) {
@@ -131,9 +132,12 @@ final class RunningStatement implements Execution {
     }
     queued = true;
     Scheduler scheduler = statement.scheduler;
-    try (AdmissionLine.Place place = (statement.callsModels() ? scheduler.callingLine : scheduler.plainLine).join()) {
+    try (AdmissionLine.Place place =
+        (statement.callsModels() ? scheduler.callingLine : scheduler.plainLine).join()) {
       CompletableFuture.anyOf(place.reached(), cancelled).join();
-      for (long millis = FIRST_PAUSE_MILLIS; ; millis = Math.min(2 * millis, LONGEST_PAUSE_MILLIS)) {
+      for (long millis = FIRST_PAUSE_MILLIS;
+          ;
+          millis = Math.min(2 * millis, LONGEST_PAUSE_MILLIS)) {
         tried = tryAttempt();
         if (tried != null) {
           return tried;
@@ -172,7 +176,8 @@ final class RunningStatement implements Execution {
         return workers;
       }
       if (!statement.context.job() && System.nanoTime() - deadline > 0) {
-        throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
       }
       pause(LONGEST_PAUSE_MILLIS);
     }
@@ -184,7 +189,8 @@ final class RunningStatement implements Execution {
     lost.discard();
     // An attempt that bought new answers got somewhere, since the next will not wait for them.
     long callsNow = calls == null ? 0 : calls.total().calls();
-    losses = callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
+    losses =
+        callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
     callsAtLastLoss = callsNow;
     boolean usedUp = losses > statement.maxLosses() || lost.writesInPieces();
     if (!failure.retryable() || (usedUp && failure.cause() == Failure.Cause.STORE)) {
@@ -193,7 +199,8 @@ final class RunningStatement implements Execution {
     if (usedUp || returnedRows > 0 || (statement.readsCoordinatorRows() && lost.wasStarted())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "%s; the statement could not go on and has changed nothing, so it can be run again".formatted(failure.message()));
+          "%s; the statement could not go on and has changed nothing, so it can be run again"
+              .formatted(failure.message()));
     }
     LOG.warn("query {}: replaying: {}", statement.context.id(), failure.message());
     statement.workers.blame(failure);
@@ -202,7 +209,9 @@ final class RunningStatement implements Execution {
   }
 
   private void pause(long millis) {
-    CompletableFuture.anyOf(cancelled, new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS)).join();
+    CompletableFuture.anyOf(
+            cancelled, new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS))
+        .join();
     checkCancelled();
   }
 

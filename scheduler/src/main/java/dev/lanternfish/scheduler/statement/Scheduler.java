@@ -41,7 +41,8 @@ public final class Scheduler implements StatementRunner {
               if (placement == null) {
                 throw new PeerLostException(from, "its tasks were given up");
               }
-              return completedFuture(new TaskMethods.NextSplit(placement.nextSplit(request.fragment())));
+              return completedFuture(
+                  new TaskMethods.NextSplit(placement.nextSplit(request.fragment())));
             });
   }
 

@@ -35,12 +35,14 @@ final class Stage {
     this.fragment = fragment;
     this.kind = kind;
     this.size = size;
-    this.slots = nodes.stream().map(node -> new Slot(node, new ArrayList<>(), new ArrayList<>())).toList();
+    this.slots =
+        nodes.stream().map(node -> new Slot(node, new ArrayList<>(), new ArrayList<>())).toList();
     this.splits = new ArrayDeque<>(splits);
   }
 
   Stream<TaskSpec> firstTasksOn(Peer node) {
-    TaskSpec.Size first = kind == Kind.SPARING ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
+    TaskSpec.Size first =
+        kind == Kind.SPARING ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
     return slots.stream()
         .filter(slot -> slot.node().equals(node))
         .map(slot -> new TaskSpec(fragment, first, slot.inputs(), slot.targets()));

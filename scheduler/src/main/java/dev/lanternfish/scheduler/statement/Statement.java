@@ -34,7 +34,8 @@ final class Statement {
 
   private final Map<Integer, List<Split>> splits = new HashMap<>();
 
-  Statement(Scheduler scheduler, DistributedPlan plan, StatementContext context, CoordinatorRows rows) {
+  Statement(
+      Scheduler scheduler, DistributedPlan plan, StatementContext context, CoordinatorRows rows) {
     this.scheduler = scheduler;
     this.node = scheduler.host.node();
     this.plan = plan;
@@ -65,7 +66,8 @@ final class Statement {
   }
 
   boolean usesWorkers() {
-    return plan.fragments().stream().anyMatch(each -> each.placement() != Fragment.Placement.COORDINATOR);
+    return plan.fragments().stream()
+        .anyMatch(each -> each.placement() != Fragment.Placement.COORDINATOR);
   }
 
   boolean readsCoordinatorRows() {

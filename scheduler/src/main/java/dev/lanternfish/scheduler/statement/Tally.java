@@ -25,13 +25,18 @@ record Tally(DistributedPlan plan, List<Report> reports) {
 
   Map<Answer.Reason, Long> failedRows() {
     Map<Answer.Reason, Long> sums = new EnumMap<>(Answer.Reason.class);
-    tasks().forEach(task -> task.failedRows().forEach((reason, rows) -> sums.merge(reason, rows, Long::sum)));
+    tasks()
+        .forEach(
+            task ->
+                task.failedRows().forEach((reason, rows) -> sums.merge(reason, rows, Long::sum)));
     return sums;
   }
 
   List<List<Long>> rowsByNode() {
     List<long[]> sums =
-        plan.fragments().stream().map(each -> new long[(int) each.root().descendants().count()]).toList();
+        plan.fragments().stream()
+            .map(each -> new long[(int) each.root().descendants().count()])
+            .toList();
     for (Report.Task task : tasks().toList()) {
       for (int node = 0; node < task.rowsByNode().size(); node++) {
         sums.get(task.fragment())[node] += task.rowsByNode().get(node);

@@ -52,7 +52,10 @@ final class Workers {
   }
 
   boolean isDraining(Peer peer) {
-    return membership.member(peer.name()).filter(each -> each.state() == Member.State.DRAINING).isPresent();
+    return membership
+        .member(peer.name())
+        .filter(each -> each.state() == Member.State.DRAINING)
+        .isPresent();
   }
 
   void blame(Failure failure) {

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Pages from an iterator that may block, such as COPY's input, read one ahead on virtual threads. */
+/**
+ * Pages from an iterator that may block, such as COPY's input, read one ahead on virtual threads.
+ */
 final class BlockingSource implements SourceOperator {
   private final Supplier<Iterator<Page>> pages;
   private @Nullable CompletableFuture<Optional<Page>> next;

@@ -7,14 +7,12 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,8 +92,6 @@ final class HostedTasks {
   boolean isForsaken() {
     return System.nanoTime() - lastPolledNanos > TaskMethods.POLL_TIMEOUT.toNanos();
   }
-
-  
 
   private void onEnded(@Nullable Throwable failure) {
     if (failure != null && SqlException.from(failure).state() == SqlState.INTERNAL_ERROR) {

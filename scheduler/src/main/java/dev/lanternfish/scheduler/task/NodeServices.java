@@ -9,4 +9,9 @@ import java.nio.file.Path;
 
 /** The parts of a node that statements and their tasks use. */
 public record NodeServices(
-    Rpc rpc, Cluster cluster, Storage storage, ModelCalls calls, MemoryPool memory, Path spillDirectory) {}
+    Rpc rpc,
+    Cluster cluster,
+    Storage storage,
+    ModelCalls calls,
+    MemoryPool memory,
+    Path spillDirectory) {}

@@ -1,8 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.plan.Filter;
-import dev.lanternfish.exec.Futures;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.call.CallCounters;
 import dev.lanternfish.exec.call.CallEnvironment;
@@ -13,7 +12,7 @@ import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.stream.StreamingOperators;
-import dev.lanternfish.operators.HoldingOperators;
+import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
@@ -44,7 +43,8 @@ final class Task {
     this.spec = spec;
     this.site = site;
     Assignment assignment = site.assignment();
-    TaskMemory memory = site.node().memory().account(assignment.statement().id(), assignment.calling());
+    TaskMemory memory =
+        site.node().memory().account(assignment.statement().id(), assignment.calling());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
     done.whenComplete((_, _) -> release());
@@ -59,7 +59,8 @@ final class Task {
     int count = Math.min(cores, spec.size().drivers());
     FragmentPlanner planner = plan(count);
     while (count > 1
-        && (planner.minimumBytes() > spareBytes || !context.memory().hasRoomToSpare(planner.minimumBytes()))) {
+        && (planner.minimumBytes() > spareBytes
+            || !context.memory().hasRoomToSpare(planner.minimumBytes()))) {
       count /= 2;
       planner = plan(count);
     }
@@ -81,14 +82,18 @@ final class Task {
   private FragmentPlanner plan(int count) {
     CallEnvironment calls =
         new CallEnvironment(
-            this::openCaller, spec.size().tasks(), site.assignment().slack(), this::demandOn, counters);
+            this::openCaller,
+            spec.size().tasks(),
+            site.assignment().slack(),
+            this::demandOn,
+            counters);
     PlanNode root = spec.fragment().root();
     FragmentPlanner planner =
         new FragmentPlanner(
             root,
             context,
             count,
-            List.of(edges, new StreamingOperators(), new CallOperators(calls), new HoldingOperators()));
+            List.of(edges, new StreamingOperators(), new CallOperators(calls)));
     planner.end(edges.send(planner.plan(root), planner));
     return planner;
   }
@@ -98,7 +103,9 @@ final class Task {
     return callers.getLast();
   }
 
-  /** The client's demand paces a call only if each of the call's rows becomes one of the client's. */
+  /**
+   * The client's demand paces a call only if each of the call's rows becomes one of the client's.
+   */
   private Demand demandOn(ModelCall call) {
     RootTies ties = site.ties();
     if (ties == null || !spec.targets().isEmpty()) {
@@ -108,7 +115,8 @@ final class Task {
     for (PlanNode node = spec.fragment().root(); node != call; node = node.inputs().getFirst()) {
       if (node instanceof Limit limit) {
         demand = demand.plus(limit.offset());
-      } else if (!(node instanceof Project || (node instanceof ModelCall above && keepsAllRows(above)))) {
+      } else if (!(node instanceof Project
+          || (node instanceof ModelCall above && keepsAllRows(above)))) {
         return Demand.all();
       }
     }
@@ -132,8 +140,6 @@ final class Task {
   CompletableFuture<Void> done() {
     return done;
   }
-
-  
 
   long bufferedBytes() {
     return context.memory().bytes();

@@ -53,7 +53,8 @@ final class TaskEdges implements OperatorPlanner {
   @Override
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
     Transform transform = Transform.of(node);
-    if (transform.input() instanceof Scan scan && !(scan.source() instanceof ScanSource.Coordinator)) {
+    if (transform.input() instanceof Scan scan
+        && !(scan.source() instanceof ScanSource.Coordinator)) {
       return Optional.of(scan(scan, transform, planner));
     }
     return Optional.ofNullable(
@@ -67,7 +68,9 @@ final class TaskEdges implements OperatorPlanner {
                       WriteOperator.MINIMUM_BYTES,
                       context ->
                           new WriteOperator(
-                              site.node().storage().sink(write.target()), context.memory(), writtenRows));
+                              site.node().storage().sink(write.target()),
+                              context.memory(),
+                              writtenRows));
           default -> null;
         });
   }
@@ -80,7 +83,8 @@ final class TaskEdges implements OperatorPlanner {
             spec.size().readerBytes(),
             context ->
                 new ScanOperator(
-                    () -> site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
+                    () ->
+                        site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
                     split -> site.node().storage().open(scan, split),
                     transform.compile(context.statement()),
                     scannedRows));
@@ -117,7 +121,10 @@ final class TaskEdges implements OperatorPlanner {
   private List<RemoteOutlet> openOutlets(TaskSpec.Input input, int readers, TaskContext task) {
     List<RemoteOutlet> opened =
         input.outlets().stream()
-            .map(id -> site.exchanges().openOutlet(id, input.senders(), readers, task.memory().reserve()))
+            .map(
+                id ->
+                    site.exchanges()
+                        .openOutlet(id, input.senders(), readers, task.memory().reserve()))
             .toList();
     outlets.addAll(opened);
     return opened;
@@ -137,7 +144,8 @@ final class TaskEdges implements OperatorPlanner {
   private Operator sink(OperatorContext context, int writers) {
     if (inlets.isEmpty()) {
       for (TaskSpec.Target target : spec.targets()) {
-        inlets.add(site.exchanges().createInlet(target, writers, context.task().memory().reserve()));
+        inlets.add(
+            site.exchanges().createInlet(target, writers, context.task().memory().reserve()));
       }
     }
     Partitioning output = spec.fragment().output();
@@ -146,7 +154,11 @@ final class TaskEdges implements OperatorPlanner {
       case SPREAD -> new ExchangeSink.ToAny(inlets);
       case HASH ->
           new HashSink(
-              inlets, spec.fragment().root().types(), output.columns(), HashSink.Level.TASKS, context.memory());
+              inlets,
+              spec.fragment().root().types(),
+              output.columns(),
+              HashSink.Level.TASKS,
+              context.memory());
     };
   }
 }

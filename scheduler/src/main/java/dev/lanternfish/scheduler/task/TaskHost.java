@@ -1,7 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.cluster.StatementLeases;
@@ -16,7 +16,6 @@ import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import io.micrometer.core.instrument.Metrics;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -24,8 +23,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks for any coordinator. Every node has one. Tasks end when their coordinator says so, when
- * their statement's lease ends, or when they are no longer polled.
+ * Runs tasks for any coordinator. Every node has one. Tasks end when their coordinator says so,
+ * when their statement's lease ends, or when they are no longer polled.
  */
 public final class TaskHost implements AutoCloseable {
   /** A driver that reads or writes the store holds its thread, so there are more than cores. */
@@ -37,14 +36,16 @@ public final class TaskHost implements AutoCloseable {
   private final Exchanges exchanges;
   private final Map<Long, HostedTasks> hosted = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("tasks").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tasks").daemon().factory());
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile boolean draining;
 
   public TaskHost(NodeServices node) {
     this.node = node;
     exchanges = new Exchanges(node.rpc());
-    node.rpc().handleBlocking(TaskMethods.PREPARE, (from, assignment) -> prepare(assignment, from, null));
+    node.rpc()
+        .handleBlocking(TaskMethods.PREPARE, (from, assignment) -> prepare(assignment, from, null));
     node.rpc().handle(TaskMethods.POLL, (_, id) -> poll(id));
     node.rpc()
         .handle(
@@ -73,7 +74,8 @@ public final class TaskHost implements AutoCloseable {
    * @param ties given only by this node's own statements
    */
   public boolean prepare(Assignment assignment, Peer coordinator, @Nullable RootTies ties) {
-    HostedTasks tasks = new HostedTasks(new Site(assignment, coordinator, node, exchanges, ties), drivers);
+    HostedTasks tasks =
+        new HostedTasks(new Site(assignment, coordinator, node, exchanges, ties), drivers);
     if ((draining && ties == null) || !tasks.admit(cores)) {
       return false;
     }
@@ -90,14 +92,18 @@ public final class TaskHost implements AutoCloseable {
 
   private void onLeaseEnded(HostedTasks tasks, StatementLeases.End end) {
     tasks.fail(
-        gone(end == StatementLeases.End.LAPSED ? "its lease on the statement lapsed" : "its lease was revoked"));
+        gone(
+            end == StatementLeases.End.LAPSED
+                ? "its lease on the statement lapsed"
+                : "its lease was revoked"));
   }
 
   /** See {@link TaskMethods#POLL}. */
   public CompletableFuture<Report> poll(long id) {
     HostedTasks tasks = hosted.get(id);
     if (tasks == null) {
-      return completedFuture(Report.failed(Failure.of(gone("it has dropped the tasks"), node.rpc().self())));
+      return completedFuture(
+          Report.failed(Failure.of(gone("it has dropped the tasks"), node.rpc().self())));
     }
     return tasks
         .poll()
