@@ -128,7 +128,10 @@ public final class Queries {
                 inputs.get(source.name()),
                 () -> Iterators.singletonIterator(builtIn.get(source.name())));
     Execution execution =
-        scope.services().runner().start(plan.plan(), scope.context(), rows /*PENDING*/);
+        scope
+            .services()
+            .runner()
+            .start(plan.plan(), scope.context(), rows, scope.caller()::isFresh);
     activity.attach(plan, execution);
     return new RowStream() {
       @Override
