@@ -1,8 +1,9 @@
 package dev.lanternfish.sql.statement;
 
+import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.sql.SqlNode;
 
 /** A statement that the binder turns into relational algebra. Only the binder reads its tree. */
 public sealed interface DataStatement extends Statement {
@@ -10,15 +11,15 @@ public sealed interface DataStatement extends Statement {
   String sql();
 
   /** SELECT, VALUES, TABLE or WITH. */
-  record Query(String sql, SqlNode tree) implements DataStatement {}
+  record Query(String sql, QueryExpression tree) implements DataStatement {}
 
-  record Insert(String sql, SqlNode tree) implements DataStatement {}
+  record Insert(String sql, Change.Insert tree) implements DataStatement {}
 
-  record Update(String sql, SqlNode tree) implements DataStatement {}
+  record Update(String sql, Change.Update tree) implements DataStatement {}
 
-  record Delete(String sql, SqlNode tree) implements DataStatement {}
+  record Delete(String sql, Change.Delete tree) implements DataStatement {}
 
-  record Merge(String sql, SqlNode tree) implements DataStatement {}
+  record Merge(String sql, Change.Merge tree) implements DataStatement {}
 
   /** Binds to its query, with the column names applied, and with no rows if it says NO DATA. */
   record CreateTableAs(

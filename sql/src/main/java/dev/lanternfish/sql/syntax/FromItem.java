@@ -1,0 +1,35 @@
+package dev.lanternfish.sql.syntax;
+
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of FROM. */
+public sealed interface FromItem {
+  record Alias(String name, List<String> columnNames) {}
+
+  record TableName(QualifiedName name, @Nullable Alias alias) implements FromItem {}
+
+  record Derived(QueryExpression query, boolean lateral, @Nullable Alias alias)
+      implements FromItem {}
+
+  /** A function, or the functions of ROWS FROM. */
+  record FunctionTable(List<Expression.Call> calls, boolean ordinality, @Nullable Alias alias)
+      implements FromItem {}
+
+  /** A CROSS JOIN is an inner join on TRUE. */
+  record Joined(Rel.JoinKind kind, FromItem left, FromItem right, Criteria criteria)
+      implements FromItem {}
+
+  /** A join in parentheses, whose alias hides the tables inside it. */
+  record AliasedJoin(FromItem join, Alias alias) implements FromItem {}
+
+  sealed interface Criteria {}
+
+  record On(Expression condition) implements Criteria {}
+
+  record Using(List<String> columns) implements Criteria {}
+
+  record Natural() implements Criteria {}
+}

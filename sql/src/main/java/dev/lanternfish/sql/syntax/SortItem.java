@@ -1,0 +1,6 @@
+package dev.lanternfish.sql.syntax;
+
+
+
+/** One part of an ORDER BY, with the default place of NULLs filled in. */
+public record SortItem(Expression value, boolean descending, boolean nullsFirst) {}
