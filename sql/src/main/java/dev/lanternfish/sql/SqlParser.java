@@ -1,6 +1,6 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.List;
 
@@ -10,6 +10,6 @@ public final class SqlParser {
 
   /** The statements between the semicolons, leaving out empty ones. */
   public static List<Statement> parse(String sql) {
-    throw SqlException.unsupported("parsing");
+    return StatementParser.parseAll(sql);
   }
 }

@@ -1,0 +1,155 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.AccessStatement.Securable;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.Statement;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Statements about users, roles and privileges. */
+final class AccessParser {
+  private static final Set<String> PRIVILEGE_WORDS =
+      Keywords.words("all select insert update delete truncate usage create");
+  private static final Set<String> UNSUPPORTED_ATTRIBUTES =
+      Keywords.words(
+          "createdb createrole noinherit replication bypassrls connection valid in role admin rename");
+
+  private final Tokens tokens;
+
+  AccessParser(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  Optional<Statement> statement() {
+    if (tokens.at("grant") || tokens.at("revoke")) {
+      return Optional.of(grantOrRevoke(tokens.next().is("grant")));
+    }
+    String object = tokens.peek(1).is("user") ? "user" : "role";
+    if (tokens.accept("create", object)) {
+      String name = tokens.name();
+      Map<String, String> attributes = attributes();
+      if (object.equals("user")) {
+        attributes.putIfAbsent("login", "true");
+      }
+      return Optional.of(new AccessStatement.CreateRole(name, attributes));
+    }
+    if (tokens.accept("alter", object)) {
+      return Optional.of(alter(tokens.name()));
+    }
+    if (tokens.accept("drop", object)) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new AccessStatement.DropRoles(tokens.list(tokens::name), ifExists));
+    }
+    return Optional.empty();
+  }
+
+  private Statement alter(String name) {
+    if (tokens.accept("set")) {
+      return new AccessStatement.AlterRoleSetting(
+          name, OptionParser.settingName(tokens), OptionParser.settingValue(tokens));
+    }
+    if (tokens.accept("reset")) {
+      return new AccessStatement.AlterRoleSetting(name, OptionParser.settingName(tokens), null);
+    }
+    return new AccessStatement.AlterRole(name, attributes());
+  }
+
+  private Map<String, String> attributes() {
+    Map<String, String> attributes = new LinkedHashMap<>();
+    tokens.accept("with");
+    while (!tokens.atStatementEnd()) {
+      tokens.refuseAny(UNSUPPORTED_ATTRIBUTES, "role option");
+      if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
+        OptionParser.put(attributes, "password", tokens.accept("null") ? "" : tokens.string());
+      } else if (tokens.at("login") || tokens.at("superuser")) {
+        OptionParser.put(attributes, tokens.next().text(), "true");
+      } else if (tokens.at("nologin") || tokens.at("nosuperuser")) {
+        OptionParser.put(attributes, tokens.next().text().substring("no".length()), "false");
+      } else if (!tokens.acceptAny("inherit", "nocreatedb", "nocreaterole")) {
+        throw tokens.syntaxError();
+      }
+    }
+    return attributes;
+  }
+
+  private Statement grantOrRevoke(boolean grant) {
+    tokens.refuseAny(Set.of("references", "trigger", "connect", "execute", "grant"), "privilege");
+    if (!tokens.peek().isIn(PRIVILEGE_WORDS)) {
+      List<String> roles = tokens.list(tokens::name);
+      List<String> members = grantees(grant);
+      return grant
+          ? new AccessStatement.GrantRoles(roles, members)
+          : new AccessStatement.RevokeRoles(roles, members);
+    }
+    boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
+    List<Privilege> named = all ? List.of() : tokens.list(this::privilege);
+    tokens.expect("on");
+    Securable on = securable();
+    Set<Privilege> valid =
+        switch (on) {
+          case Securable.Tables _, Securable.AllTablesInSchemas _ ->
+              EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE);
+          case Securable.Models _ -> EnumSet.of(Privilege.USAGE);
+          case Securable.Schemas _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+        };
+    for (Privilege privilege : named) {
+      if (!valid.contains(privilege)) {
+        throw new SqlException(
+            SqlState.INVALID_GRANT_OPERATION,
+            "invalid privilege type " + privilege + " for this kind of object");
+      }
+    }
+    Set<Privilege> privileges = all ? valid : EnumSet.copyOf(named);
+    return grant
+        ? new AccessStatement.Grant(privileges, on, grantees(true))
+        : new AccessStatement.Revoke(privileges, on, grantees(false));
+  }
+
+  private Privilege privilege() {
+    if (!tokens.peek().isIn(PRIVILEGE_WORDS) || tokens.at("all")) {
+      throw tokens.syntaxError();
+    }
+    Privilege privilege = Privilege.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+    if (tokens.at("(")) {
+      throw SqlException.unsupported("a privilege on single columns");
+    }
+    return privilege;
+  }
+
+  private Securable securable() {
+    if (tokens.accept("all", "tables", "in", "schema")) {
+      return new Securable.AllTablesInSchemas(tokens.list(tokens::name));
+    }
+    // A table may itself be named "model" or "schema".
+    boolean keyword = tokens.peek(1).isWordOrName() && !tokens.peek(1).isIn(Set.of("to", "from"));
+    if (keyword && tokens.accept("model")) {
+      return new Securable.Models(tokens.list(tokens::name));
+    }
+    if (keyword && tokens.accept("schema")) {
+      return new Securable.Schemas(tokens.list(tokens::name));
+    }
+    if (keyword && !tokens.accept("table")) {
+      throw SqlException.unsupported("a privilege on " + tokens.peek().text().toUpperCase(Locale.ROOT));
+    }
+    return new Securable.Tables(tokens.list(tokens::qualifiedName));
+  }
+
+  private List<String> grantees(boolean grant) {
+    tokens.expect(grant ? "to" : "from");
+    List<String> grantees = tokens.list(tokens::name);
+    tokens.refuse("with", "grant", "option");
+    tokens.refuse("with", "admin", "option");
+    if (!grant) {
+      tokens.acceptAny("cascade", "restrict");
+    }
+    return grantees;
+  }
+}

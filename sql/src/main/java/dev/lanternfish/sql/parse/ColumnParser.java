@@ -1,0 +1,116 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
+import dev.lanternfish.sql.statement.Alteration;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import java.util.Set;
+
+/** Column definitions, and the actions of ALTER TABLE. */
+final class ColumnParser {
+  /** Nothing enforces these, so accepting them would promise what does not hold. */
+  private static final Set<String> CONSTRAINTS =
+      Keywords.words("constraint primary unique check references foreign");
+
+  private final Tokens tokens;
+  private final ExpressionParser expressions;
+
+  ColumnParser(Tokens tokens, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+  }
+
+  ColumnDefinition definition() {
+    refuseConstraint();
+    tokens.refuseAny(Set.of("like"), "CREATE TABLE ...");
+    String name = tokens.name();
+    SqlType type = TypeParser.type(tokens).resolve();
+    boolean notNull = false;
+    String defaultSql = null;
+    while (true) {
+      if (tokens.accept("not", "null")) {
+        notNull = true;
+      } else if (defaultSql == null && tokens.accept("default")) {
+        defaultSql = defaultSql();
+      } else if (!tokens.accept("null")) {
+        refuseConstraint();
+        tokens.refuseAny(Set.of("generated", "collate"), "a column with");
+        return new ColumnDefinition(name, type, notNull, defaultSql);
+      }
+    }
+  }
+
+  Alteration alteration() {
+    if (tokens.accept("rename", "to")) {
+      return new Alteration.Rename(tokens.name());
+    }
+    if (tokens.accept("owner", "to")) {
+      return new Alteration.SetOwner(tokens.name());
+    }
+    if (tokens.at("set", "(") && tokens.accept("set")) {
+      return new Alteration.SetOptions(OptionParser.options(tokens));
+    }
+    if (action("rename")) {
+      String name = tokens.name();
+      tokens.expect("to");
+      return new Alteration.RenameColumn(name, tokens.name());
+    }
+    if (action("add")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return new Alteration.AddColumn(definition(), ifNotExists);
+    }
+    if (action("drop")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      String name = tokens.name();
+      tokens.acceptAny("cascade", "restrict");
+      return new Alteration.DropColumn(name, ifExists);
+    }
+    if (action("alter")) {
+      return alterColumn(tokens.name());
+    }
+    tokens.refuseAny(
+        Keywords.words("set reset enable disable attach detach cluster inherit replica validate"),
+        "ALTER TABLE ...");
+    throw tokens.syntaxError();
+  }
+
+  private boolean action(String verb) {
+    boolean found = tokens.accept(verb);
+    if (found) {
+      tokens.accept("column");
+      refuseConstraint();
+    }
+    return found;
+  }
+
+  private Alteration alterColumn(String name) {
+    if (tokens.accept("set", "default")) {
+      return new Alteration.SetDefault(name, defaultSql());
+    }
+    if (tokens.accept("drop", "default")) {
+      return new Alteration.SetDefault(name, null);
+    }
+    boolean notNull = tokens.accept("set", "not", "null");
+    if (notNull || tokens.accept("drop", "not", "null")) {
+      return new Alteration.SetNotNull(name, notNull);
+    }
+    tokens.accept("set", "data");
+    tokens.expect("type");
+    SqlType type = TypeParser.type(tokens).resolve();
+    tokens.refuseAny(Set.of("using"), "ALTER COLUMN ... TYPE ...");
+    return new Alteration.SetColumnType(name, type);
+  }
+
+  private String defaultSql() {
+    Token first = tokens.peek();
+    expressions.tighterThan(Precedence.NOT);
+    return tokens.textFrom(first);
+  }
+
+  private void refuseConstraint() {
+    if (tokens.peek().isIn(CONSTRAINTS)) {
+      throw SqlException.unsupported("a constraint other than NOT NULL");
+    }
+  }
+}

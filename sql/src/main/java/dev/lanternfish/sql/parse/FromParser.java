@@ -1,0 +1,111 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.FromItem.Alias;
+import dev.lanternfish.sql.syntax.FromItem;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tables, subqueries, functions and joins. */
+final class FromParser {
+  private static final Set<String> JOIN_STARTS =
+      Keywords.words("join inner left right full cross natural");
+
+  private final Tokens tokens;
+  private final ExpressionParser expressions;
+  private final QueryParser queries;
+
+  FromParser(Tokens tokens, ExpressionParser expressions, QueryParser queries) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+    this.queries = queries;
+  }
+
+  List<FromItem> items() {
+    List<FromItem> items = tokens.list(this::item);
+    tokens.checkChain(items.size());
+    return items;
+  }
+
+  FromItem item() {
+    return tokens.nested(this::joins);
+  }
+
+  private FromItem joins() {
+    FromItem left = primary();
+    for (int length = 1; tokens.peek().isIn(JOIN_STARTS); length++) {
+      tokens.checkChain(length);
+      left = join(left);
+    }
+    return left;
+  }
+
+  private FromItem join(FromItem left) {
+    if (tokens.accept("cross", "join")) {
+      return new FromItem.Joined(JoinKind.INNER, left, primary(), new FromItem.On(OperandParser.TRUE));
+    }
+    boolean natural = tokens.accept("natural");
+    JoinKind kind = JoinKind.INNER;
+    if (tokens.at("left") || tokens.at("right") || tokens.at("full")) {
+      kind = JoinKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+    }
+    tokens.accept(kind == JoinKind.INNER ? "inner" : "outer");
+    tokens.expect("join");
+    if (natural) {
+      return new FromItem.Joined(kind, left, primary(), new FromItem.Natural());
+    }
+    FromItem right = item();
+    if (tokens.accept("using")) {
+      List<String> columns = tokens.parenthesizedList(tokens::name);
+      tokens.refuseAny(Set.of("as"), "USING ...");
+      return new FromItem.Joined(kind, left, right, new FromItem.Using(columns));
+    }
+    tokens.expect("on");
+    return new FromItem.Joined(kind, left, right, new FromItem.On(expressions.expression()));
+  }
+
+  private FromItem primary() {
+    boolean lateral = tokens.accept("lateral");
+    CallParser calls = expressions.operands().calls();
+    if (queries.atParenthesizedQuery()) {
+      return new FromItem.Derived(queries.parenthesizedQuery(), lateral, alias());
+    }
+    if (tokens.accept("rows", "from")) {
+      return functions(tokens.parenthesizedList(calls::call));
+    }
+    if (calls.atCall()) {
+      return functions(List.of(calls.call()));
+    }
+    if (lateral) {
+      throw tokens.syntaxError();
+    }
+    if (tokens.at("(")) {
+      FromItem join = tokens.parenthesized(this::item);
+      Alias alias = alias();
+      return alias == null ? join : new FromItem.AliasedJoin(join, alias);
+    }
+    tokens.accept("only");
+    FromItem table = new FromItem.TableName(tokens.qualifiedName(), alias());
+    tokens.refuse("tablesample");
+    return table;
+  }
+
+  private FromItem functions(List<Expression.Call> calls) {
+    return new FromItem.FunctionTable(calls, tokens.accept("with", "ordinality"), alias());
+  }
+
+  private @Nullable Alias alias() {
+    if (!tokens.accept("as") && !tokens.atName()) {
+      return null;
+    }
+    String name = tokens.name();
+    if (tokens.at("(") && tokens.peek(1).isWordOrName() && tokens.peek(2).isWordOrName()) {
+      throw SqlException.unsupported("a column definition list");
+    }
+    return new Alias(name, tokens.optionalNames());
+  }
+}

@@ -1,0 +1,161 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.StatementLimits;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Statements that define tables, views and schemas. */
+final class SchemaParser {
+  private final Tokens tokens;
+  private final Supplier<DataStatement.Query> query;
+  private final ColumnParser columns;
+
+  SchemaParser(Tokens tokens, QueryParser queries, Supplier<DataStatement.Query> query) {
+    this.tokens = tokens;
+    this.query = query;
+    this.columns = new ColumnParser(tokens, queries.expressions());
+  }
+
+  Optional<Statement> statement() {
+    if (tokens.accept("create", "schema")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      Statement create = new SchemaStatement.CreateSchema(tokens.name(), ifNotExists);
+      tokens.refuseAny(Set.of("authorization"), "CREATE SCHEMA ...");
+      return Optional.of(create);
+    }
+    if (tokens.accept("drop", "schema")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new SchemaStatement.DropSchemas(tokens.list(tokens::name), ifExists, cascade()));
+    }
+    if (tokens.accept("truncate")) {
+      tokens.accept("table");
+      tokens.accept("only");
+      Statement truncate = new SchemaStatement.Truncate(tokens.list(tokens::qualifiedName));
+      if (tokens.acceptAny("restart", "continue")) {
+        tokens.expect("identity");
+      }
+      cascade();
+      return Optional.of(truncate);
+    }
+    if (tokens.acceptAny("optimize", "vacuum")) {
+      return Optional.of(compact());
+    }
+    if (tokens.accept("comment", "on")) {
+      return Optional.of(comment());
+    }
+    return tokens.at("create") ? create() : dropOrAlter();
+  }
+
+  private Optional<Statement> create() {
+    Token first = tokens.peek();
+    int ahead = tokens.at("create", "or", "replace") ? 3 : 1;
+    boolean orReplace = ahead > 1;
+    ahead += tokens.peek(ahead).isIn(Set.of("local", "global", "unlogged")) ? 1 : 0;
+    boolean temporary = tokens.peek(ahead).isIn(Set.of("temp", "temporary"));
+    ahead += temporary ? 1 : 0;
+    boolean view = tokens.peek(ahead).is("view");
+    if (!view && (orReplace || !tokens.peek(ahead).is("table"))) {
+      return Optional.empty();
+    }
+    IntStream.rangeClosed(0, ahead).forEach(_ -> tokens.next());
+    if (!view) {
+      return Optional.of(createTable(first, temporary));
+    }
+    QualifiedName name = tokens.qualifiedName();
+    List<String> columnNames = tokens.optionalNames();
+    tokens.refuseAny(Set.of("with"), "CREATE VIEW ...");
+    tokens.expect("as");
+    return Optional.of(new SchemaStatement.CreateView(name, temporary, orReplace, columnNames, query.get()));
+  }
+
+  private Statement createTable(Token first, boolean temporary) {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    QualifiedName name = tokens.qualifiedName();
+    if (tokens.at("(") && !tokens.peek(2).is(",") && !tokens.peek(2).is(")")) {
+      if (tokens.at("(", ")")) {
+        throw SqlException.unsupported("a table without columns");
+      }
+      List<ColumnDefinition> definitions = tokens.parenthesizedList(columns::definition);
+      StatementLimits.check(definitions.size(), StatementLimits.MAX_COLUMNS, "columns");
+      return new SchemaStatement.CreateTable(name, temporary, ifNotExists, definitions, tableOptions());
+    }
+    List<String> columnNames = tokens.optionalNames();
+    Map<String, String> options = tableOptions();
+    tokens.expect("as");
+    DataStatement.Query source = query.get();
+    boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    return new DataStatement.CreateTableAs(
+        tokens.textFrom(first), name, temporary, ifNotExists, columnNames, options, source, withData);
+  }
+
+  private Map<String, String> tableOptions() {
+    tokens.refuseAny(Set.of("partition", "inherits", "using"), "CREATE TABLE ...");
+    Map<String, String> options = OptionParser.optionalWith(tokens);
+    tokens.accept("on", "commit", "preserve", "rows");
+    tokens.refuse("on", "commit");
+    return options;
+  }
+
+  private Optional<Statement> dropOrAlter() {
+    RelationKind kind = tokens.peek(1).is("view") ? RelationKind.VIEW : RelationKind.TABLE;
+    String object = kind.name().toLowerCase(Locale.ROOT);
+    if (tokens.accept("drop", object)) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(
+          new SchemaStatement.DropRelations(kind, tokens.list(tokens::qualifiedName), ifExists, cascade()));
+    }
+    if (tokens.accept("alter", object)) {
+      boolean ifExists = tokens.accept("if", "exists");
+      tokens.accept("only");
+      return Optional.of(
+          new SchemaStatement.AlterRelation(kind, tokens.qualifiedName(), ifExists, tokens.list(columns::alteration)));
+    }
+    return Optional.empty();
+  }
+
+  private Statement compact() {
+    tokens.acceptAny("table", "full");
+    tokens.acceptAny("analyze", "analyse");
+    if (tokens.atStatementEnd()) {
+      throw SqlException.unsupported("compacting all tables at once");
+    }
+    return new SchemaStatement.Compact(tokens.qualifiedName());
+  }
+
+  private Statement comment() {
+    QualifiedName relation;
+    String column = null;
+    if (tokens.accept("column")) {
+      List<String> parts = new ArrayList<>(List.of(tokens.name()));
+      do {
+        tokens.expect(".");
+        parts.addFirst(tokens.label());
+      } while (tokens.at("."));
+      column = parts.get(0);
+      relation = new QualifiedName(parts.size() > 2 ? parts.get(2) : null, parts.get(1));
+    } else if (tokens.acceptAny("table", "view")) {
+      relation = tokens.qualifiedName();
+    } else {
+      throw SqlException.unsupported("COMMENT ON " + tokens.label().toUpperCase(Locale.ROOT));
+    }
+    tokens.expect("is");
+    return new SchemaStatement.Comment(relation, column, tokens.accept("null") ? null : tokens.string());
+  }
+
+  private boolean cascade() {
+    return !tokens.accept("restrict") && tokens.accept("cascade");
+  }
+}

@@ -1,0 +1,101 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.SessionStatement;
+import dev.lanternfish.sql.statement.Statement;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Statements about settings, cursors and prepared statements. */
+final class SessionParser {
+  private static final Set<String> NOT_FORWARD =
+      Keywords.words("prior first last absolute relative backward -");
+
+  private final Tokens tokens;
+  private final Supplier<DataStatement.Query> query;
+
+  SessionParser(Tokens tokens, Supplier<DataStatement.Query> query) {
+    this.tokens = tokens;
+    this.query = query;
+  }
+
+  Optional<Statement> statement() {
+    if (tokens.accept("set")) {
+      return Optional.of(set());
+    }
+    if (tokens.accept("reset")) {
+      return Optional.of(new SessionStatement.ResetSetting(settingOrAll()));
+    }
+    if (tokens.accept("show")) {
+      return Optional.of(new SessionStatement.Show(settingOrAll()));
+    }
+    if (tokens.accept("discard", "all")) {
+      return Optional.of(new SessionStatement.DiscardAll());
+    }
+    if (tokens.accept("deallocate")) {
+      tokens.accept("prepare");
+      return Optional.of(new SessionStatement.Deallocate(nameOrAll()));
+    }
+    if (tokens.accept("declare")) {
+      return Optional.of(declare());
+    }
+    if (tokens.at("fetch") || tokens.at("move")) {
+      return Optional.of(fetch(tokens.next().is("move")));
+    }
+    if (tokens.accept("close")) {
+      return Optional.of(new SessionStatement.CloseCursor(nameOrAll()));
+    }
+    return Optional.empty();
+  }
+
+  private Statement set() {
+    boolean local = !tokens.accept("session") && tokens.accept("local");
+    tokens.refuseAny(Set.of("role", "authorization", "constraints"), "SET");
+    if (tokens.accept("time", "zone")) {
+      tokens.refuseAny(Set.of("interval"), "SET TIME ZONE");
+      String zone = tokens.acceptAny("local", "default") ? null : OptionParser.value(tokens);
+      return new SessionStatement.SetSetting("timezone", zone, local);
+    }
+    if (tokens.accept("schema")) {
+      return new SessionStatement.SetSetting("search_path", tokens.string(), local);
+    }
+    if (tokens.accept("names")) {
+      return new SessionStatement.SetSetting("client_encoding", OptionParser.value(tokens), local);
+    }
+    return new SessionStatement.SetSetting(
+        OptionParser.settingName(tokens), OptionParser.settingValue(tokens), local);
+  }
+
+  private Statement declare() {
+    String name = tokens.name();
+    tokens.acceptAny("insensitive", "asensitive");
+    tokens.accept("no", "scroll");
+    tokens.refuseAny(Set.of("binary", "scroll"), "DECLARE ...");
+    tokens.expect("cursor");
+    tokens.refuse("with", "hold");
+    tokens.accept("without", "hold");
+    tokens.expect("for");
+    return new SessionStatement.DeclareCursor(name, query.get());
+  }
+
+  private Statement fetch(boolean discard) {
+    tokens.acceptAny("next", "forward");
+    if (tokens.peek().isIn(NOT_FORWARD) || tokens.peek().text().equals("0")) {
+      throw SqlException.unsupported("moving a cursor other than forward");
+    }
+    long count = tokens.accept("all") ? Long.MAX_VALUE : tokens.at(Token.Type.NUMBER) ? tokens.integer() : 1;
+    tokens.acceptAny("from", "in");
+    return new SessionStatement.Fetch(tokens.name(), count, discard);
+  }
+
+  private @Nullable String settingOrAll() {
+    return tokens.accept("all") ? null : OptionParser.settingName(tokens);
+  }
+
+  private @Nullable String nameOrAll() {
+    return tokens.accept("all") ? null : tokens.name();
+  }
+}

@@ -1,0 +1,200 @@
+package dev.lanternfish.sql.parse;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.With;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** A recursive-descent parser of PostgreSQL's grammar and our additions. This is its top rule. */
+public final class StatementParser {
+  private static final Set<String> UNSUPPORTED_STATEMENTS =
+      Keywords.words(
+          """
+          analyse analyze call checkpoint cluster do execute import listen load lock notify prepare
+          reassign refresh reindex security unlisten
+          """);
+  private static final Set<String> UNSUPPORTED_OBJECTS =
+      Keywords.words(
+          """
+          aggregate cast collation database default domain extension foreign function index
+          materialized operator owned policy procedure publication recursive rule sequence server
+          statistics subscription system tablespace trigger type unique
+          """);
+
+  private final Tokens tokens;
+  private final QueryParser queries;
+  private final SchemaParser schemas;
+
+  private StatementParser(String sql) {
+    this.tokens = new Tokens(sql);
+    this.queries = new QueryParser(tokens);
+    this.schemas = new SchemaParser(tokens, queries, this::query);
+  }
+
+  public static List<Statement> parseAll(String sql) {
+    StatementParser parser = new StatementParser(sql);
+    List<Statement> statements = new ArrayList<>();
+    while (!parser.tokens.at(Token.Type.END)) {
+      if (!parser.tokens.accept(";")) {
+        statements.add(parser.statement());
+        if (!parser.tokens.atStatementEnd()) {
+          throw parser.tokens.syntaxError();
+        }
+      }
+    }
+    return statements;
+  }
+
+  /** The whole text as one query, such as that of a view. */
+  public static QueryExpression parseQuery(String sql) {
+    StatementParser parser = new StatementParser(sql);
+    return parser.toEnd(parser.queries.query());
+  }
+
+  /** The whole text as one expression, such as a column's default. */
+  public static Expression parseExpression(String sql) {
+    StatementParser parser = new StatementParser(sql);
+    return parser.toEnd(parser.queries.expressions().expression());
+  }
+
+  private <T> T toEnd(T parsed) {
+    tokens.expect(Token.Type.END);
+    return parsed;
+  }
+
+  private Statement statement() {
+    if (queries.atQuery() || tokens.peek().isIn(QueryParser.CHANGES)) {
+      return data();
+    }
+    tokens.refuseAny(UNSUPPORTED_STATEMENTS, "");
+    return new ModelParser(tokens)
+        .statement()
+        .or(() -> new AccessParser(tokens).statement())
+        .or(() -> new TransactionParser(tokens).statement())
+        .or(() -> new SessionParser(tokens, this::query).statement())
+        .or(() -> new CopyParser(tokens, this::query).statement())
+        .or(this::job)
+        .or(this::explain)
+        .or(schemas::statement)
+        .orElseThrow(this::unknownStatement);
+  }
+
+  private SqlException unknownStatement() {
+    if (tokens.at("create") || tokens.at("alter") || tokens.at("drop")) {
+      String verb = tokens.next().text().toUpperCase(Locale.ROOT);
+      tokens.accept("or", "replace");
+      tokens.refuseAny(UNSUPPORTED_OBJECTS, verb);
+      tokens.refuseAny(Set.of("schema"), verb);
+    }
+    return tokens.syntaxError();
+  }
+
+  private DataStatement.Query query() {
+    Token first = tokens.peek();
+    QueryExpression query = queries.query();
+    return new DataStatement.Query(tokens.textFrom(first), query);
+  }
+
+  private DataStatement data() {
+    Token first = tokens.peek();
+    With with = queries.with();
+    if (!tokens.peek().isIn(QueryParser.CHANGES)) {
+      QueryExpression query = queries.queryAfter(with);
+      return new DataStatement.Query(tokens.textFrom(first), query);
+    }
+    ChangeParser changes = new ChangeParser(tokens, queries);
+    Change change =
+        switch (tokens.next().text()) {
+          case "insert" -> changes.insert(with);
+          case "update" -> changes.update(with);
+          case "delete" -> changes.delete(with);
+          default -> changes.merge(with);
+        };
+    tokens.refuse("returning");
+    String sql = tokens.textFrom(first);
+    return switch (change) {
+      case Change.Insert insert -> new DataStatement.Insert(sql, insert);
+      case Change.Update update -> new DataStatement.Update(sql, update);
+      case Change.Delete delete -> new DataStatement.Delete(sql, delete);
+      case Change.Merge merge -> new DataStatement.Merge(sql, merge);
+    };
+  }
+
+  private DataStatement dataOrCreateTableAs(String after) {
+    if (!tokens.at("create")) {
+      return data();
+    }
+    if (schemas.statement().orElse(null) instanceof DataStatement create) {
+      return create;
+    }
+    throw new SqlException(
+        SqlState.SYNTAX_ERROR, after + " takes no CREATE statement but CREATE TABLE AS");
+  }
+
+  private Optional<Statement> job() {
+    if (tokens.accept("submit", "job")) {
+      String name = tokens.name();
+      tokens.expect("as");
+      DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
+      if (statement instanceof DataStatement.Query) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE or MERGE");
+      }
+      return Optional.of(new JobStatement.SubmitJob(name, statement));
+    }
+    if (tokens.accept("wait", "for", "job")) {
+      return Optional.of(new JobStatement.WaitForJob(tokens.name()));
+    }
+    if (tokens.accept("cancel", "job")) {
+      return Optional.of(new JobStatement.CancelJob(tokens.name()));
+    }
+    if (tokens.accept("cancel", "query")) {
+      return Optional.of(new UtilityStatement.CancelQuery(tokens.string()));
+    }
+    if (tokens.accept("resume", "job")) {
+      return Optional.of(new JobStatement.ResumeJob(tokens.name()));
+    }
+    if (tokens.accept("drop", "job")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new JobStatement.DropJob(tokens.name(), ifExists));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Statement> explain() {
+    if (!tokens.accept("explain")) {
+      return Optional.empty();
+    }
+    boolean analyze;
+    if (tokens.at("(") && !queries.atParenthesizedQuery()) {
+      Map<String, String> options = OptionParser.options(tokens);
+      if (!options.getOrDefault("format", "text").equalsIgnoreCase("text")) {
+        throw SqlException.unsupported("an EXPLAIN format other than text");
+      }
+      for (String option : options.keySet()) {
+        if (!option.matches("analyze|verbose|costs|buffers|timing|summary|settings|wal|format")) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + option + "\"");
+        }
+      }
+      analyze = options.getOrDefault("analyze", "off").matches("(?i)true|on|1");
+    } else {
+      analyze = tokens.acceptAny("analyze", "analyse");
+      tokens.accept("verbose");
+    }
+    return Optional.of(new UtilityStatement.Explain(dataOrCreateTableAs("EXPLAIN"), analyze));
+  }
+}
