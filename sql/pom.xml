@@ -20,9 +20,5 @@
       <artifactId>lanternfish-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-core</artifactId>
-    </dependency>
   </dependencies>
 </project>
