@@ -1,17 +1,23 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.bind.StatementBinder;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import java.util.List;
 
 /** Resolves names and types by PostgreSQL's rules, and builds relational algebra. */
 public final class Binder {
-  public Binder(CatalogView catalog, StatementContext context) {}
+  private final CatalogView catalog;
+  private final StatementContext context;
+
+  public Binder(CatalogView catalog, StatementContext context) {
+    this.catalog = catalog;
+    this.context = context;
+  }
 
   /**
    * Infers parameter types and result columns.
@@ -19,12 +25,12 @@ public final class Binder {
    * @param declaredTypes UNKNOWN where the client named no type; may be shorter than needed
    */
   public Description describe(DataStatement statement, List<SqlType> declaredTypes) {
-    throw SqlException.unsupported("binding");
+    return StatementBinder.describe(catalog, context, statement, declaredTypes);
   }
 
   /** The parameters have the types that {@link #describe} gave, and are bound as constants. */
   public BoundStatement bind(DataStatement statement, List<Expr.Constant> parameters) {
-    throw SqlException.unsupported("binding");
+    return StatementBinder.bind(catalog, context, statement, parameters);
   }
 
   /**
@@ -33,11 +39,11 @@ public final class Binder {
    * @param source its columns are named as the table's columns that they fill
    */
   public BoundStatement.Append bindLoad(Relation.Table table, ScanSource source) {
-    throw SqlException.unsupported("binding");
+    return StatementBinder.bindLoad(catalog, context, table, source);
   }
 
   /** Fails unless the column's default is a valid expression that fits its type. */
   public void checkDefault(ColumnDefinition column) {
-    throw SqlException.unsupported("binding");
+    StatementBinder.checkDefault(catalog, context, column);
   }
 }

@@ -161,7 +161,7 @@ final class OperandParser {
       }
       text += " " + field;
     }
-    if (type.name().equals("bpchar") && type.modifiers().equals(List.of(1))) {
+    if (type.name().matches("char|character") && type.modifiers().isEmpty()) {
       type = TypeName.of("bpchar");
     }
     return new Expression.Cast(new Expression.UntypedLiteral(text), type);

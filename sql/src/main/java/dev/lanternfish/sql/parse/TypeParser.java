@@ -7,7 +7,7 @@ import java.util.Set;
 /** Type names, including those that SQL spells with several words. */
 final class TypeParser {
   static final Set<String> INTERVAL_FIELDS = Keywords.words("year month day hour minute second");
-  private static final int MAX_REAL_BITS = 24;
+  
 
   private TypeParser() {}
 
@@ -41,42 +41,22 @@ final class TypeParser {
 
   private static TypeName elementType(Tokens tokens) {
     if (tokens.accept("pg_catalog", ".") || tokens.at(Token.Type.QUOTED_NAME)) {
-      return new TypeName(tokens.label(), modifiers(tokens), false);
+      // The quoted "char" is the one-byte type of the catalog tables, where we have text.
+      String name = tokens.label();
+      return new TypeName(name.equals("char") ? "text" : name, modifiers(tokens), false);
     }
-    if (tokens.accept("double", "precision")) {
-      return TypeName.of("float8");
+    String name = tokens.name();
+    if (tokens.at(name.equals("double") ? "precision" : "varying")) {
+      name += " " + tokens.next().text();
     }
-    String word = tokens.name();
-    boolean character = word.equals("char") || word.equals("character");
-    boolean varying = character && tokens.accept("varying");
-    if (word.equals("interval")) {
+    if (name.equals("interval")) {
       tokens.refuseAny(INTERVAL_FIELDS, "type INTERVAL");
     }
     List<Integer> modifiers = modifiers(tokens);
-    if (character && !varying) {
-      return new TypeName("bpchar", modifiers.isEmpty() ? List.of(1) : modifiers, false);
+    if (!tokens.accept("without", "time", "zone") && tokens.accept("with", "time", "zone")) {
+      name += " with time zone";
     }
-    if (word.equals("float")) {
-      return TypeName.of(
-          !modifiers.isEmpty() && modifiers.getFirst() <= MAX_REAL_BITS ? "float4" : "float8");
-    }
-    String name =
-        switch (word) {
-          case "char", "character" -> "varchar";
-          case "smallint" -> "int2";
-          case "int", "integer" -> "int4";
-          case "bigint" -> "int8";
-          case "real" -> "float4";
-          case "dec", "decimal" -> "numeric";
-          case "boolean" -> "bool";
-          case "time", "timestamp" -> withTimeZone(tokens) ? word + "tz" : word;
-          default -> word;
-        };
     return new TypeName(name, modifiers, false);
-  }
-
-  private static boolean withTimeZone(Tokens tokens) {
-    return !tokens.accept("without", "time", "zone") && tokens.accept("with", "time", "zone");
   }
 
   private static List<Integer> modifiers(Tokens tokens) {

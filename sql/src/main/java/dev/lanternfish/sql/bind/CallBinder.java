@@ -1,0 +1,133 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.Signature;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression.Aggregation;
+import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds what a call's name means: syntax, a model function, the catalog's or a built-in. */
+final class CallBinder {
+  private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
+  private static final Map<String, String> SYNONYMS =
+      Map.of(
+          "current_timestamp", "now",
+          "user", "current_user",
+          "current_role", "current_user",
+          "current_catalog", "current_database");
+  private static final List<String> INTERVAL_PARTS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+  private static final Set<String> CAST_FUNCTIONS =
+      Set.of("date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz");
+
+  private final Scope scope;
+  private final Typing typing;
+
+  CallBinder(Scope scope) {
+    this.scope = scope;
+    this.typing = scope.typing();
+  }
+
+  Term bind(Call call) {
+    checkSchema(call);
+    if (ModelCallBinder.isModelFunction(call.name())) {
+      return new ModelCallBinder(scope).bind(call);
+    }
+    FunctionKind kind = Functions.kindOf(call.name()).orElse(FunctionKind.SCALAR);
+    List<Expression> written = positional(call);
+    if (kind != FunctionKind.SCALAR && kind != FunctionKind.SET_RETURNING) {
+      return new AggregateBinder(scope).bind(call);
+    }
+    Term term = plain(SYNONYMS.getOrDefault(call.name(), call.name()), written);
+    checkPlain(call);
+    return term;
+  }
+
+  private Term plain(String name, List<Expression> written) {
+    if (name.equals("coalesce") && !written.isEmpty()) {
+      return generators().forbidIn("COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
+    }
+    if (name.equals("grouping")) {
+      AggregateBinder.checkPlace(scope);
+      return scope.level().grouping().membership(scope.bindAll(written));
+    }
+    List<Term> arguments = scope.bindAll(written);
+    return new CatalogCallBinder(scope).bind(name, arguments).orElseGet(() -> builtin(name, arguments));
+  }
+
+  private Term builtin(String name, List<Term> arguments) {
+    if (arguments.size() == 1 && name.equals("pg_typeof")) {
+      return Terms.text(arguments.getFirst().type().unbounded().toString());
+    }
+    if (arguments.size() == 1 && CAST_FUNCTIONS.contains(name)) {
+      return typing.cast(arguments.getFirst(), TypeName.of(name).resolve(), CastContext.EXPLICIT);
+    }
+    if (!arguments.isEmpty() && name.matches("greatest|least")) {
+      return typing.call(name, typing.unify(name.toUpperCase(Locale.ROOT), arguments).toArray(Term[]::new));
+    }
+    Signature signature = typing.resolve(name, arguments);
+    if (signature.kind() != FunctionKind.SET_RETURNING) {
+      return typing.call(signature, arguments);
+    }
+    if (scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY) {
+      throw scope.clause().refuse(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
+    }
+    if (signature.columns().size() > 1) {
+      throw SqlException.unsupported(name + " outside FROM");
+    }
+    return generators().add(name, typing.arguments(arguments, signature.parameters()), signature.result());
+  }
+
+  private Generators generators() {
+    return scope.level().generators(scope.clause());
+  }
+
+  /** Of the built-ins, only {@code make_interval} has parameters with names. */
+  static List<Expression> positional(Call call) {
+    if (call.named().isEmpty()) {
+      return call.arguments();
+    }
+    int given = Math.min(call.arguments().size(), INTERVAL_PARTS.size());
+    List<String> remaining = INTERVAL_PARTS.subList(given, INTERVAL_PARTS.size());
+    if (!call.name().equals("make_interval") || !remaining.containsAll(call.named().keySet())) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s with arguments named %s does not exist".formatted(call.name(), call.named().keySet()));
+    }
+    Expression zero = new Expression.NumberLiteral("0");
+    return Terms.concat(
+        call.arguments(), remaining.stream().map(part -> call.named().getOrDefault(part, zero)).toList());
+  }
+
+  static void checkSchema(Call call) {
+    String schema = call.function().schema();
+    if (schema != null && !SCHEMAS.contains(schema)) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + call.function() + " does not exist");
+    }
+  }
+
+  static void checkPlain(Call call) {
+    if (call.over() != null || !call.aggregation().equals(Aggregation.NONE)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          call.name() + " is not an aggregate or window function, so it takes no DISTINCT, ORDER BY, FILTER or OVER");
+    }
+  }
+
+  static SqlException undefined(String name, List<Term> arguments) {
+    String types =
+        arguments.stream().map(argument -> argument.type().unbounded().toString()).collect(Collectors.joining(", "));
+    return new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + types + ") does not exist");
+  }
+}

@@ -1,0 +1,62 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.CatalogFunction;
+import dev.lanternfish.sql.parse.StatementParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Calls of the functions that the catalog defines, which are computed or inlined here. */
+final class CatalogCallBinder {
+  private final Scope scope;
+  private final Typing typing;
+
+  CatalogCallBinder(Scope scope) {
+    this.scope = scope;
+    this.typing = scope.typing();
+  }
+
+  Optional<Term> bind(String name, List<Term> arguments) {
+    return scope.environment().catalog().function(name, arguments.size()).map(function -> call(name, function, arguments));
+  }
+
+  private Term call(String name, CatalogFunction function, List<Term> written) {
+    List<Term> arguments = new ArrayList<>();
+    for (int i = 0; i < written.size(); i++) {
+      SqlType type = function.parameterTypes().get(i);
+      if (!Casts.allowed(written.get(i).type(), type, CastContext.ASSIGNMENT)) {
+        throw CallBinder.undefined(name, written);
+      }
+      arguments.add(typing.cast(written.get(i), type, CastContext.ASSIGNMENT));
+    }
+    return switch (function) {
+      case CatalogFunction.Computed computed when typing.isDescribing() -> Terms.nullOf(computed.resultType());
+      case CatalogFunction.Computed computed -> {
+        List<@Nullable Object> values = new ArrayList<>();
+        arguments.forEach(argument -> values.add(typing.constant(argument, "an argument of " + name)));
+        yield new Term.Literal(computed.resultType(), computed.body().apply(values));
+      }
+      case CatalogFunction.Inlined inlined -> inline(inlined, arguments);
+    };
+  }
+
+  private Term inline(CatalogFunction.Inlined function, List<Term> arguments) {
+    Environment environment = scope.environment();
+    Scope body = Scope.root(environment.forStoredText(environment.catalog(), new Parameters.Arguments(argumentsOverGroups(arguments))));
+    Term value = body.bind(StatementParser.parseExpression(function.expression()));
+    return typing.cast(value, function.resultType(), CastContext.EXPLICIT);
+  }
+
+  /** The body may put its arguments in a subquery, where nothing would rewrite them later. */
+  private List<Term> argumentsOverGroups(List<Term> arguments) {
+    Grouping grouping = scope.level().grouping();
+    return scope.clause().followsGrouping()
+        ? arguments.stream().map(argument -> grouping.fromSubquery(argument, scope.source())).toList()
+        : arguments;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.sql.CatalogView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What names other than columns mean at some place in a statement.
+ *
+ * @param repeatable whether this part is evaluated more than once and must give the same rows each
+ *     time, so that ties may not be left to chance
+ * @param stored whether this is the text of a view, a default or a catalog function
+ */
+record Environment(
+    CatalogView catalog,
+    Typing typing,
+    Findings findings,
+    Parameters parameters,
+    Map<String, CommonTable> commonTables,
+    boolean repeatable,
+    boolean stored) {
+
+  static Environment start(
+      CatalogView catalog, StatementContext context, Parameters parameters, Set<String> unsteadyCtes) {
+    Findings findings = new Findings(unsteadyCtes);
+    Typing typing = new Typing(context, parameters, findings);
+    return new Environment(catalog, typing, findings, parameters, Map.of(), false, false);
+  }
+
+  Environment with(CommonTable table) {
+    Map<String, CommonTable> tables = new HashMap<>(commonTables);
+    tables.put(table.name(), table);
+    return new Environment(catalog, typing, findings, parameters, tables, repeatable, stored);
+  }
+
+  Environment madeRepeatable() {
+    return new Environment(catalog, typing, findings, parameters, commonTables, true, stored);
+  }
+
+  /** Stored text sees nothing of the statement that uses it. */
+  Environment forStoredText(CatalogView itsCatalog, Parameters itsParameters) {
+    return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(), repeatable, true);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.lanternfish.sql.bind;
+
+import com.google.common.primitives.Longs;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Category;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryExpression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Turns an expression into a typed term. */
+final class ExpressionBinder {
+  private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic");
+
+  private final Scope scope;
+  private final Typing typing;
+  private final PredicateBinder predicates;
+
+  ExpressionBinder(Scope scope) {
+    this.scope = scope;
+    this.typing = scope.typing();
+    this.predicates = new PredicateBinder(scope);
+  }
+
+  Term bind(Expression expression) {
+    return scope.findings().nested(() -> dispatch(expression));
+  }
+
+  private Term dispatch(Expression expression) {
+    return switch (expression) {
+      case Expression.ColumnName name -> scope.column(name.parts());
+      case Expression.NumberLiteral number -> number(number.text());
+      case Expression.UntypedLiteral literal -> new Term.Literal(SqlType.UNKNOWN, literal.text());
+      case Expression.BooleanLiteral literal -> literal.value() ? Terms.TRUE : Terms.FALSE;
+      case Expression.Parameter parameter ->
+          scope.findings().repeated(scope.environment().parameters().get(parameter.number()));
+      case Expression.Prefix prefix -> typing.call(prefix.operator(), bind(prefix.operand()));
+      case Expression.Infix infix when infix.left() instanceof Expression.Row -> predicates.rowComparison(infix);
+      case Expression.Infix infix -> typing.call(infix.operator(), bind(infix.left()), bind(infix.right()));
+      case Expression.And and -> Terms.and(conditions(and.operands(), "AND"));
+      case Expression.Or or -> Terms.or(conditions(or.operands(), "OR"));
+      case Expression.Not not -> Terms.not(typing.condition(bind(not.operand()), "NOT"));
+      case Expression.NullTest test -> predicates.nullTest(test);
+      case Expression.BooleanTest test -> predicates.booleanTest(test);
+      case Expression.IsDistinct test -> predicates.isDistinct(test);
+      case Expression.Between between -> predicates.between(between);
+      case Expression.InList in -> predicates.inList(in);
+      case Expression.QuantifiedQuery quantified -> predicates.quantified(quantified);
+      case Expression.QuantifiedArray quantified -> predicates.quantified(quantified);
+      case Expression.Exists exists -> Terms.exists(QueryBinder.typed(exists.query(), scope).rel());
+      case Expression.ScalarQuery scalar -> subquery(Term.Subquery.Kind.SCALAR, scalar.query());
+      case Expression.ArrayQuery array -> subquery(Term.Subquery.Kind.ARRAY, array.query());
+      case Expression.ArrayOf array -> array(array);
+      case Expression.Case choice ->
+          scope.level().generators(scope.clause()).forbidIn("CASE", () -> choice(choice));
+      case Expression.Cast cast -> new CastBinder(scope).bind(cast);
+      case Expression.Collate collate -> collate(collate);
+      case Expression.Subscript subscript -> subscript(subscript);
+      case Expression.ArraySlice slice ->
+          typing.call(
+              "array_slice",
+              subscripted(bind(slice.array())),
+              slice.low() == null ? Terms.integer(1) : index(slice.low()),
+              slice.high() == null ? Terms.integer(Integer.MAX_VALUE) : index(slice.high()));
+      case Expression.Call call -> new CallBinder(scope).bind(call);
+      case Expression.Row _, Expression.Star _, Expression.FieldOf _ ->
+          throw SqlException.unsupported("a row as a value");
+      case Expression.Default _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+    };
+  }
+
+  private List<Term> conditions(List<Expression> operands, String construct) {
+    return operands.stream().map(operand -> typing.condition(bind(operand), construct)).toList();
+  }
+
+  private Term number(String text) {
+    Long whole = Longs.tryParse(text);
+    if (whole == null) {
+      return typing.argument(new Term.Literal(SqlType.UNKNOWN, text), SqlType.NUMERIC);
+    }
+    return whole == whole.intValue() ? Terms.integer(whole) : Terms.bigint(whole);
+  }
+
+  private Term subquery(Term.Subquery.Kind kind, QueryExpression query) {
+    Output output = QueryBinder.typed(query, scope);
+    if (output.fields().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    Term value = output.values().getFirst();
+    return new Term.Subquery(kind, output.rel(), kind == Term.Subquery.Kind.ARRAY ? element(value) : value);
+  }
+
+  private Term array(Expression.ArrayOf array) {
+    if (array.elements().isEmpty()) {
+      throw new SqlException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+    }
+    List<Term> elements = typing.unify("ARRAY", scope.bindAll(array.elements()));
+    return new Term.Special(Expr.Form.ARRAY, elements, SqlType.arrayOf(element(elements.getFirst()).type()));
+  }
+
+  static Term element(Term term) {
+    if (term.type().kind() == Kind.ARRAY) {
+      throw SqlException.unsupported("an array of more than one dimension");
+    }
+    return term;
+  }
+
+  private Term choice(Expression.Case choice) {
+    Term operand = choice.operand() == null ? null : typing.typed(bind(choice.operand()));
+    List<Term> conditions = new ArrayList<>();
+    List<Term> results = new ArrayList<>();
+    for (Expression.When branch : choice.branches()) {
+      Term condition = bind(branch.condition());
+      conditions.add(
+          operand == null
+              ? typing.condition(condition, "CASE/WHEN")
+              : typing.call("=", scope.findings().repeated(operand), condition));
+      results.add(bind(branch.result()));
+    }
+    // PostgreSQL weighs the ELSE first when it chooses the type.
+    results.addFirst(bind(choice.otherwise()));
+    List<Term> unified = typing.unify("CASE", results);
+    List<Term> branches = new ArrayList<>();
+    for (int i = 0; i < conditions.size(); i++) {
+      branches.addAll(List.of(conditions.get(i), unified.get(i + 1)));
+    }
+    return Terms.choose(branches, unified.getFirst());
+  }
+
+  private Term collate(Expression.Collate collate) {
+    if (!BYTE_ORDER_COLLATIONS.contains(collate.collation())) {
+      throw SqlException.unsupported("collation \"" + collate.collation() + "\"");
+    }
+    Term operand = bind(collate.operand());
+    SqlType type = operand.type().kind() == Kind.ARRAY ? operand.type().elementType() : operand.type();
+    if (!Terms.isUntyped(operand) && Category.of(type) != Category.STRING) {
+      throw new SqlException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
+    }
+    return operand;
+  }
+
+  private Term subscript(Expression.Subscript subscript) {
+    Term base = bind(subscript.array());
+    return base.type().kind() == Kind.JSONB
+        ? typing.call(
+            "#>",
+            base,
+            new Term.Special(
+                Expr.Form.ARRAY,
+                List.of(typing.cast(bind(subscript.index()), SqlType.TEXT, CastContext.EXPLICIT)),
+                SqlType.arrayOf(SqlType.TEXT)))
+        : typing.call("array_get", subscripted(base), index(subscript.index()));
+  }
+
+  private static Term subscripted(Term base) {
+    if (base.type().kind() != Kind.ARRAY) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot subscript type " + base.type() + " because it does not support subscripting");
+    }
+    return base;
+  }
+
+  private Term index(Expression index) {
+    return typing.required(bind(index), SqlType.INTEGER, "an array subscript");
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lanternfish.sql.bind;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.StatementLimits;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** What is learned and counted across one statement while it is bound. */
+final class Findings {
+  private final Set<QualifiedName> relations = new LinkedHashSet<>();
+  private final Set<Term> columnsRead = Sets.newIdentityHashSet();
+  private final Map<Term, Integer> samples = new HashMap<>();
+  private final Set<String> unsteadyCtes;
+  private int depth;
+  private long terms;
+  private int sources;
+  private int volatileCalls;
+  private int arbitraryChoices;
+
+  Findings(Set<String> unsteadyCtes) {
+    this.unsteadyCtes = new HashSet<>(unsteadyCtes);
+  }
+
+  /** Binds something that may contain itself. */
+  <T> T nested(Supplier<T> step) {
+    StatementLimits.checkDepth(++depth);
+    countTerms(1);
+    T result = step.get();
+    depth--;
+    return result;
+  }
+
+  /** The term, charged once more against the limit, since later stages will see it again. */
+  Term repeated(Term term) {
+    countTerms(1);
+    Terms.parts(term).forEach(this::repeated);
+    return term;
+  }
+
+  private void countTerms(int count) {
+    terms += count;
+    StatementLimits.check(terms, StatementLimits.MAX_TERMS, "expressions");
+  }
+
+  void countSource() {
+    StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
+  }
+
+  Set<QualifiedName> relations() {
+    return relations;
+  }
+
+  Set<Term> columnsRead() {
+    return columnsRead;
+  }
+
+  /** Numbers the calls that are written alike but are each a sample of their own. */
+  int nextSample(Term call) {
+    return samples.merge(call, 1, Integer::sum);
+  }
+
+  void noteVolatileCall() {
+    volatileCalls++;
+  }
+
+  int volatileCalls() {
+    return volatileCalls;
+  }
+
+  /** Notes a LIMIT, a DISTINCT ON or a numbering, whose result depends on how ties fall. */
+  void noteArbitraryChoice() {
+    arbitraryChoices++;
+  }
+
+  int arbitraryChoices() {
+    return arbitraryChoices;
+  }
+
+  /** The names of the CTEs that are read twice and make an arbitrary choice. */
+  Set<String> unsteadyCtes() {
+    return unsteadyCtes;
+  }
+}

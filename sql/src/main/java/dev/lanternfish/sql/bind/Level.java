@@ -1,0 +1,62 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.syntax.WindowSpecification;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What the expressions of one SELECT ask of the steps between its FROM and its result. */
+final class Level {
+  private final Grouping grouping = new Grouping();
+  private final Windows windows = new Windows();
+  private final Generators groupKeyGenerators = new Generators();
+  private final Generators generators = new Generators();
+  private final Map<String, WindowSpecification> namedWindows;
+  private int localReferences;
+  private int outerReferences;
+
+  Level(Map<String, WindowSpecification> namedWindows) {
+    this.namedWindows = namedWindows;
+  }
+
+  Grouping grouping() {
+    return grouping;
+  }
+
+  Windows windows() {
+    return windows;
+  }
+
+  /** Set-returning functions in GROUP BY run before grouping, and the others last. */
+  Generators generators(Clause clause) {
+    return clause == Clause.GROUP_BY ? groupKeyGenerators : generators;
+  }
+
+  Map<String, WindowSpecification> namedWindows() {
+    return namedWindows;
+  }
+
+  /** Counts a column name that was looked up at this level. */
+  void noteReference(boolean found) {
+    if (found) {
+      localReferences++;
+    } else {
+      outerReferences++;
+    }
+  }
+
+  boolean isReferenced() {
+    return localReferences > 0;
+  }
+
+  /** Binds an aggregate's input. One that reads only outer columns belongs to an outer query. */
+  <T> T aggregateInput(Supplier<T> bind) {
+    int localBefore = localReferences;
+    int outerBefore = outerReferences;
+    T input = bind.get();
+    if (localReferences == localBefore && outerReferences > outerBefore) {
+      throw SqlException.unsupported("an aggregate of only an outer query's columns");
+    }
+    return input;
+  }
+}

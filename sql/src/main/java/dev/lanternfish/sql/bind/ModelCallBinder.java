@@ -1,0 +1,181 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.Expression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code ai_} functions. */
+final class ModelCallBinder {
+  private static final String MODEL_ARGUMENT = "model";
+  private static final String ERROR = "ai_error";
+  private static final String SIMILARITY = "ai_similarity";
+  private static final String COUNT_TOKENS = "ai_count_tokens";
+  private static final Map<String, ModelFunction> FUNCTIONS =
+      Arrays.stream(ModelFunction.values()).collect(Collectors.toMap(ModelFunction::sqlName, function -> function));
+
+  private final Scope scope;
+  private final Typing typing;
+
+  /** Inside {@code ai_error} a call stands for the first one written like it, not a new sample. */
+  private final boolean sharesSample;
+
+  ModelCallBinder(Scope scope) {
+    this(scope, false);
+  }
+
+  private ModelCallBinder(Scope scope, boolean sharesSample) {
+    this.scope = scope;
+    this.typing = scope.typing();
+    this.sharesSample = sharesSample;
+  }
+
+  static boolean isModelFunction(String name) {
+    return FUNCTIONS.containsKey(name) || Set.of(ERROR, SIMILARITY, COUNT_TOKENS).contains(name);
+  }
+
+  Term bind(Call call) {
+    for (String name : call.named().keySet()) {
+      if (!name.equals(MODEL_ARGUMENT) || call.name().equals(ERROR)) {
+        throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
+      }
+    }
+    ModelFunction function = FUNCTIONS.get(call.name());
+    if (function == ModelFunction.AGGREGATE) {
+      return aggregate(call);
+    }
+    CallBinder.checkPlain(call);
+    if (function != null) {
+      List<Term> arguments = arguments(call, scope.bindAll(call.arguments()), function.parameterTypes());
+      return answer(function, model(call, function.modelKind()), arguments);
+    }
+    return switch (call.name()) {
+      case ERROR -> error(call);
+      case SIMILARITY -> similarity(call);
+      default -> countTokens(call);
+    };
+  }
+
+  private Term answer(ModelFunction function, Model model, List<Term> arguments) {
+    Term first = new Term.ModelAnswer(function, model, arguments, 0);
+    if (model.temperature() == 0 || model.kind() == Model.Kind.EMBEDDING) {
+      return first;
+    }
+    scope.findings().noteVolatileCall();
+    return new Term.ModelAnswer(function, model, arguments, sharesSample ? 1 : scope.findings().nextSample(first));
+  }
+
+  private Term error(Call call) {
+    if (call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof Call inner
+        && (FUNCTIONS.containsKey(inner.name()) || inner.name().equals(SIMILARITY))) {
+      Term value = new ModelCallBinder(scope, true).bind(inner);
+      return value instanceof Term.ModelAnswer
+          ? new Term.ModelError(value)
+          : Terms.coalesce(value.arguments().stream().<Term>map(Term.ModelError::new).toList());
+    }
+    throw new SqlException(
+        SqlState.WRONG_OBJECT_TYPE, "the argument of ai_error must be a model call, as in ai_error(ai_summarize(body))");
+  }
+
+  private Term similarity(Call call) {
+    List<Term> texts = arguments(call, scope.bindAll(call.arguments()), List.of(SqlType.TEXT, SqlType.TEXT));
+    Model model = model(call, Model.Kind.EMBEDDING);
+    return typing.call(
+        "cosine_similarity",
+        answer(ModelFunction.EMBED, model, texts.subList(0, 1)),
+        answer(ModelFunction.EMBED, model, texts.subList(1, 2)));
+  }
+
+  /** All models count alike, so a named one is only checked. */
+  private Term countTokens(Call call) {
+    String name = modelName(call);
+    if (name != null) {
+      scope.environment().catalog().model(name, Model.Kind.CHAT);
+    }
+    return typing.call(COUNT_TOKENS, scope.bindAll(call.arguments()).toArray(Term[]::new));
+  }
+
+  /** {@code ai_agg} asks about the array of a group's texts. */
+  private Term aggregate(Call call) {
+    if (call.arguments().size() != 2) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "ai_agg takes a text and an instruction");
+    }
+    Term instruction = scope.bind(call.arguments().getLast());
+    Call collect = new Call(new QualifiedName(null, "array_agg"), List.of(), Map.of(), call.aggregation(), call.over());
+    Term texts =
+        new AggregateBinder(scope)
+            .bind(collect, call.arguments().subList(0, 1), value -> collectTexts(call, value, instruction));
+    return answer(ModelFunction.AGGREGATE, model(call, Model.Kind.CHAT), List.of(texts, typing.argument(instruction, SqlType.TEXT)));
+  }
+
+  private Rel.AggregateValue collectTexts(Call call, Rel.AggregateValue value, Term instruction) {
+    List<Term> written = List.of(value.arguments().getFirst(), instruction);
+    Term text = arguments(call, written, List.of(SqlType.TEXT, SqlType.TEXT)).getFirst();
+    Term present = Terms.not(Terms.isNull(text));
+    // With a fixed order the same group makes the same request, whose answer is stored.
+    List<Ordering> orderBy = new ArrayList<>();
+    for (Ordering key : value.orderBy()) {
+      orderBy.add(value.distinct() ? new Ordering(text, key.descending(), key.nullsFirst()) : key);
+    }
+    orderBy.add(new Ordering(text, false, false));
+    return new Rel.AggregateValue(
+        new Variable("texts", SqlType.arrayOf(SqlType.TEXT)),
+        value.function(),
+        List.of(text),
+        value.distinct(),
+        value.filter() == null ? present : Terms.and(List.of(value.filter(), present)),
+        orderBy);
+  }
+
+  private List<Term> arguments(Call call, List<Term> arguments, List<SqlType> types) {
+    boolean fits =
+        arguments.size() == types.size()
+            && IntStream.range(0, types.size()).allMatch(i -> Casts.isImplicit(arguments.get(i).type(), types.get(i)));
+    if (!fits) {
+      throw CallBinder.undefined(call.name(), arguments);
+    }
+    return typing.arguments(arguments, types);
+  }
+
+  private Model model(Call call, Model.Kind kind) {
+    Model model = scope.environment().catalog().model(modelName(call), kind);
+    if (model.kind() != kind) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "%s needs a model of kind '%s', and \"%s\" is not one"
+              .formatted(call.name(), kind.name().toLowerCase(Locale.ROOT), model.name()));
+    }
+    return model;
+  }
+
+  private @Nullable String modelName(Call call) {
+    Expression written = call.named().get(MODEL_ARGUMENT);
+    if (written == null) {
+      return null;
+    }
+    String name = typing.constantText(scope.bind(written), "a model name");
+    if (name == null && !typing.isDescribing()) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a model name must not be null");
+    }
+    return name;
+  }
+}

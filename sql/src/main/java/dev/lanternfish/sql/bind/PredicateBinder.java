@@ -1,0 +1,176 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.StatementLimits;
+import dev.lanternfish.sql.syntax.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tests and comparisons that are syntax, for single values and for rows. */
+final class PredicateBinder {
+  private final Scope scope;
+  private final Typing typing;
+
+  PredicateBinder(Scope scope) {
+    this.scope = scope;
+    this.typing = scope.typing();
+  }
+
+  Term nullTest(Expression.NullTest test) {
+    return Terms.and(
+        row(test.operand()).stream()
+            .map(field -> field instanceof Term.Literal ? typing.typed(field) : field)
+            .map(field -> test.negated() ? Terms.not(Terms.isNull(field)) : Terms.isNull(field))
+            .toList());
+  }
+
+  Term booleanTest(Expression.BooleanTest test) {
+    Boolean value = test.value();
+    String name = value == null ? "IS UNKNOWN" : value ? "IS TRUE" : "IS FALSE";
+    Term operand = scope.condition(test.operand(), name);
+    return value == null
+        ? Terms.isNull(operand)
+        : Terms.not(Terms.isDistinct(operand, value ? Terms.TRUE : Terms.FALSE));
+  }
+
+  Term isDistinct(Expression.IsDistinct test) {
+    return Terms.or(pairs(row(test.left()), row(test.right()), this::isDistinct));
+  }
+
+  private Term isDistinct(Term left, Term right) {
+    Term bareNull = Terms.nullOf(SqlType.UNKNOWN);
+    if (left.equals(bareNull) || right.equals(bareNull)) {
+      return Terms.not(Terms.isNull(typing.typed(left.equals(bareNull) ? right : left)));
+    }
+    List<Term> operands = typing.unify("IS DISTINCT FROM", typing.call("=", left, right).arguments());
+    return Terms.isDistinct(operands.get(0), operands.get(1));
+  }
+
+  Term between(Expression.Between between) {
+    List<Term> operand = row(between.operand());
+    List<Term> low = row(between.low());
+    List<Term> high = row(between.high());
+    Term forward = within(operand, low, high);
+    return between.symmetric()
+        ? Terms.or(List.of(forward, within(again(operand), again(high), again(low))))
+        : forward;
+  }
+
+  private Term within(List<Term> operand, List<Term> low, List<Term> high) {
+    return Terms.and(List.of(compare(">=", operand, low), compare("<=", again(operand), high)));
+  }
+
+  Term inList(Expression.InList in) {
+    List<Term> operand = row(in.operand());
+    List<List<Term>> candidates = in.candidates().stream().map(this::row).toList();
+    List<Term> all = Stream.concat(operand.stream(), candidates.stream().flatMap(List::stream)).toList();
+    boolean single = operand.size() == 1 && all.size() == candidates.size() + 1;
+    Optional<SqlType> common = single ? Casts.findCommonType(Terms.types(all)) : Optional.empty();
+    if (candidates.size() == 1 || common.isEmpty()) {
+      return Terms.or(candidates.stream().map(candidate -> compare("=", again(operand), candidate)).toList());
+    }
+    // The list takes the common type, and then the operand and the list choose an operator.
+    Term sample = Terms.nullOf(common.get());
+    SqlType type = typing.resolve("=", List.of(operand.getFirst(), sample)).parameters().getLast();
+    type = Casts.commonType("IN", List.of(type, common.get())).unbounded();
+    List<Term> operands = new ArrayList<>();
+    for (Term term : all) {
+      Term listed = operands.isEmpty() ? term : typing.argument(term, common.get());
+      operands.add(typing.cast(listed, type, CastContext.IMPLICIT));
+    }
+    return new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN);
+  }
+
+  Term quantified(Expression.QuantifiedQuery test) {
+    Output output = QueryBinder.typed(test.query(), scope);
+    List<Term> left = row(test.left());
+    checkWidth(left, output);
+    // NOT IN keeps its equality, so that it can become a join.
+    boolean notIn = test.all() && test.operator().equals("<>");
+    Term comparison = compare(notIn ? "=" : test.operator(), left, output.values());
+    Term any =
+        new Term.Subquery(
+            Term.Subquery.Kind.ANY, output.rel(), test.all() && !notIn ? Terms.not(comparison) : comparison);
+    return test.all() ? Terms.not(any) : any;
+  }
+
+  Term quantified(Expression.QuantifiedArray test) {
+    Term left = scope.bind(test.left());
+    Term array = scope.bind(test.array());
+    if (!Terms.isUntyped(array) && array.type().kind() != Kind.ARRAY) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+    Term element = Terms.isUntyped(array) ? array : Terms.nullOf(array.type().elementType());
+    List<SqlType> types = typing.resolve(test.operator(), List.of(left, element)).parameters();
+    return typing.call(
+        test.operator() + (test.all() ? " all" : " any"),
+        typing.argument(left, types.get(0)),
+        typing.argument(array, SqlType.arrayOf(types.get(1))));
+  }
+
+  Term rowComparison(Expression.Infix infix) {
+    List<Term> left = row(infix.left());
+    if (infix.right() instanceof Expression.ScalarQuery scalar) {
+      Output output = QueryBinder.typed(scalar.query(), scope);
+      checkWidth(left, output);
+      return new Term.Subquery(Term.Subquery.Kind.SCALAR, output.rel(), compare(infix.operator(), left, output.values()));
+    }
+    return compare(infix.operator(), left, row(infix.right()));
+  }
+
+  private static void checkWidth(List<Term> left, Output output) {
+    if (left.size() != output.fields().size()) {
+      String amount = left.size() < output.fields().size() ? "many" : "few";
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");
+    }
+  }
+
+  private Term compare(String operator, List<Term> left, List<Term> right) {
+    List<Term> each = pairs(left, right, (a, b) -> typing.condition(typing.call(operator, a, b), "a comparison"));
+    if (each.size() == 1 || operator.equals("=")) {
+      return Terms.and(each);
+    }
+    if (operator.equals("<>")) {
+      return Terms.or(each);
+    }
+    if (!operator.matches("[<>]=?")) {
+      throw SqlException.unsupported("comparing rows with " + operator);
+    }
+    StatementLimits.checkDepth(2 * each.size());
+    // The first pair that is not equal decides.
+    Term result = each.getLast();
+    for (int i = each.size() - 2; i >= 0; i--) {
+      Term equal = typing.call("=", scope.findings().repeated(left.get(i)), scope.findings().repeated(right.get(i)));
+      Term decided = typing.call(operator.substring(0, 1), left.get(i), right.get(i));
+      result = Terms.or(List.of(decided, Terms.and(List.of(equal, result))));
+    }
+    return result;
+  }
+
+  private static List<Term> pairs(List<Term> left, List<Term> right, BinaryOperator<Term> combine) {
+    if (left.size() != right.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    return IntStream.range(0, left.size()).mapToObj(i -> combine.apply(left.get(i), right.get(i))).toList();
+  }
+
+  /** A row's fields, or a single value as a row of one. */
+  private List<Term> row(Expression expression) {
+    return scope.bindAll(expression instanceof Expression.Row row ? row.fields() : List.of(expression));
+  }
+
+  private List<Term> again(List<Term> terms) {
+    return terms.stream().map(scope.findings()::repeated).toList();
+  }
+}

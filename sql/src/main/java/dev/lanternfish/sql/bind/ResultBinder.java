@@ -1,0 +1,141 @@
+package dev.lanternfish.sql.bind;
+
+import com.google.common.math.LongMath;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryBody;
+import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.SortItem;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What happens to the select list's rows: DISTINCT, ORDER BY, OFFSET and LIMIT. */
+final class ResultBinder {
+  private record SortColumn(int index, SortItem item) {}
+
+  private final Scope scope;
+  private final Typing typing;
+  private final List<String> names;
+  private final QueryExpression.Limits limits;
+  private final List<SortColumn> orderBy = new ArrayList<>();
+  private final List<Integer> distinctOn = new ArrayList<>();
+  private final boolean distinct;
+
+  /** Resolves the clauses against the list, and adds to it the columns that they need. */
+  ResultBinder(SelectList list, QueryExpression query, Scope scope) {
+    this.scope = scope;
+    this.typing = scope.typing();
+    this.names = list.names();
+    this.limits = query.limits();
+    query.orderBy().forEach(item -> orderBy.add(new SortColumn(list.sortColumn(item.value(), "ORDER BY"), item)));
+    if (query.body() instanceof QueryBody.Select select) {
+      select.distinctOn().forEach(key -> distinctOn.add(list.sortColumn(key, "DISTINCT ON")));
+    }
+    this.distinct = query.body() instanceof QueryBody.Select select && select.distinct() && distinctOn.isEmpty();
+    if (distinct && list.values().size() > names.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    for (int i = 0; distinct && i < names.size(); i++) {
+      list.asKey(i, scope);
+    }
+    checkDistinctOnLeads();
+  }
+
+  private void checkDistinctOnLeads() {
+    List<Integer> sorted = orderBy.stream().map(SortColumn::index).distinct().toList();
+    int keys = Math.min(Set.copyOf(distinctOn).size(), sorted.size());
+    if (!distinctOn.containsAll(sorted.subList(0, keys))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+  }
+
+  /** Columns that nothing sorts by stay as terms, to be computed only for the rows that remain. */
+  Output finish(Rel input, List<Term> columns) {
+    List<Term> values = new ArrayList<>(columns);
+    Rel rel = computeKeys(input, values);
+    List<Ordering> order = new ArrayList<>();
+    for (SortColumn column : orderBy) {
+      order.add(new Ordering(values.get(column.index()), column.item().descending(), column.item().nullsFirst()));
+    }
+    if (!distinctOn.isEmpty()) {
+      List<Term> keys = distinctOn.stream().map(values::get).distinct().toList();
+      List<Ordering> rest = breakTies(order, values).stream().filter(key -> !keys.contains(key.value())).toList();
+      rel = Windows.firstOfEach(rel, new Windows.Arrangement(keys, rest));
+    }
+    List<Field> fields = IntStream.range(0, names.size()).mapToObj(i -> new Field(names.get(i), values.get(i))).toList();
+    return new Output(limit(rel, order, values), fields);
+  }
+
+  /** Replaces the values that rows are compared by with variables. */
+  private Rel computeKeys(Rel input, List<Term> values) {
+    Set<Integer> compared = new HashSet<>(distinctOn);
+    orderBy.forEach(column -> compared.add(column.index()));
+    List<Assignment> assignments = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      if (distinct || (compared.contains(i) && !(values.get(i) instanceof Variable))) {
+        assignments.add(Assignment.of(i < names.size() ? names.get(i) : "sort_key", values.get(i)));
+        values.set(i, assignments.getLast().variable());
+      }
+    }
+    if (assignments.isEmpty()) {
+      return input;
+    }
+    return distinct ? new Rel.Aggregate(input, assignments, List.of()) : new Rel.Compute(input, assignments);
+  }
+
+  private Rel limit(Rel input, List<Ordering> order, List<Term> values) {
+    long offset = count(limits.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE).orElse(0L);
+    long count = count(limits.count(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE).orElse(Long.MAX_VALUE);
+    Rel rel = input;
+    if (limits.withTies() && order.isEmpty()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    if (limits.withTies() && count > 0) {
+      Variable rank = new Variable("rank", SqlType.BIGINT);
+      rel = Windows.numbering(rel, "rank", new Windows.Arrangement(List.of(), order), rank);
+      rel = new Rel.Filter(rel, Terms.compare("<=", rank, Terms.bigint(LongMath.saturatedAdd(offset, count))));
+      count = Long.MAX_VALUE;
+    }
+    boolean limited = offset > 0 || count < Long.MAX_VALUE;
+    List<Ordering> keys = limited ? breakTies(order, values) : order;
+    rel = keys.isEmpty() ? rel : new Rel.Sort(rel, keys);
+    return limited ? new Rel.Limit(rel, offset, count) : rel;
+  }
+
+  /** The order by which some rows are chosen, made total if they must be chosen alike again. */
+  private List<Ordering> breakTies(List<Ordering> order, List<Term> values) {
+    scope.findings().noteArbitraryChoice();
+    if (!scope.environment().repeatable()) {
+      return order;
+    }
+    List<Term> sorted = order.stream().map(Ordering::value).toList();
+    return Terms.concat(
+        order, typing.tieBreakers(values.stream().flatMap(Terms::inputs).filter(input -> !sorted.contains(input))));
+  }
+
+  private Optional<Long> count(@Nullable Expression written, String clause, SqlState ifNegative) {
+    if (written == null) {
+      return Optional.empty();
+    }
+    Term term = typing.required(scope.in(Clause.LIMIT).bind(written), SqlType.BIGINT, clause);
+    Long count = (Long) typing.constant(term, "a " + clause);
+    if (count != null && count < 0) {
+      throw new SqlException(ifNegative, clause + " must not be negative");
+    }
+    return Optional.ofNullable(count);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/** The columns that an expression can see, from its own query outwards. */
+record Scope(Environment environment, @Nullable Scope outer, Source source, Level level, Clause clause) {
+  static Scope root(Environment environment) {
+    return new Scope(environment, null, Source.NONE, new Level(Map.of()), Clause.VALUES);
+  }
+
+  /** The scope of a query inside this one. */
+  Scope inner(Source innerSource, Clause innerClause) {
+    return inner(innerSource, new Level(Map.of()), innerClause);
+  }
+
+  Scope inner(Source innerSource, Level innerLevel, Clause innerClause) {
+    return new Scope(environment, this, innerSource, innerLevel, innerClause);
+  }
+
+  Scope in(Clause other) {
+    return new Scope(environment, outer, source, level, other);
+  }
+
+  Scope with(Environment other) {
+    return new Scope(other, outer, source, level, clause);
+  }
+
+  /** Whether this query stands in another one's expression. */
+  boolean isInExpression() {
+    return outer != null && outer.outer != null;
+  }
+
+  Typing typing() {
+    return environment.typing();
+  }
+
+  Findings findings() {
+    return environment.findings();
+  }
+
+  Term bind(Expression expression) {
+    return new ExpressionBinder(this).bind(expression);
+  }
+
+  List<Term> bindAll(List<Expression> expressions) {
+    return expressions.stream().map(this::bind).toList();
+  }
+
+  Term condition(Expression expression, String construct) {
+    return typing().condition(bind(expression), construct);
+  }
+
+  Term column(List<String> parts) {
+    String name = parts.getLast();
+    List<String> qualifier = parts.subList(0, parts.size() - 1);
+    if (!qualifier.isEmpty()) {
+      Scope owner = owner(qualifier);
+      return Source.find(owner.source.table(qualifier).orElseThrow().fields(), name)
+          .map(field -> read(field, owner))
+          .orElseThrow(() -> undefinedColumn(qualifier.getLast() + "." + name));
+    }
+    boolean namesTable = false;
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      Optional<Field> field = Source.find(scope.source.fields(), name);
+      if (field.isPresent()) {
+        return read(field.get(), scope);
+      }
+      namesTable |= scope.source.table(parts).isPresent();
+    }
+    throw namesTable
+        ? SqlException.unsupported("a whole row (\"" + name + "\") as a value")
+        : undefinedColumn('"' + name + '"');
+  }
+
+  /** The columns that {@code *} or {@code table.*} stands for. */
+  List<Field> star(List<String> qualifier) {
+    if (qualifier.isEmpty() && source == Source.NONE) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    }
+    Scope owner = qualifier.isEmpty() ? this : owner(qualifier);
+    List<Field> fields =
+        qualifier.isEmpty() ? source.fields() : owner.source.table(qualifier).orElseThrow().fields();
+    return fields.stream().map(field -> new Field(field.name(), read(field, owner))).toList();
+  }
+
+  private Scope owner(List<String> qualifier) {
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      if (scope.source.table(qualifier).isPresent()) {
+        return scope;
+      }
+    }
+    throw new SqlException(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+  }
+
+  private Term read(Field field, Scope owner) {
+    for (Scope passed = this; passed != owner; passed = requireNonNull(passed.outer)) {
+      passed.level.noteReference(false);
+    }
+    owner.level.noteReference(true);
+    findings().columnsRead().add(field.value());
+    Term value = findings().repeated(field.value());
+    return owner != this && owner.clause.followsGrouping()
+        ? owner.level.grouping().fromSubquery(value, owner.source)
+        : value;
+  }
+
+  private static SqlException undefinedColumn(String name) {
+    return new SqlException(SqlState.UNDEFINED_COLUMN, "column " + name + " does not exist");
+  }
+}

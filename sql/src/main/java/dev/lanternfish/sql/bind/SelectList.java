@@ -1,0 +1,138 @@
+package dev.lanternfish.sql.bind;
+
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.StatementLimits;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryBody;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A query's result columns, followed by the hidden ones that only ORDER BY or DISTINCT ON needs.
+ * GROUP BY and ORDER BY may name a result column by its position or its name.
+ */
+final class SelectList {
+  private final Scope scope;
+  private final List<String> names = new ArrayList<>();
+  private final List<@Nullable Expression> written = new ArrayList<>();
+
+  /** Null until it is known whether GROUP BY claims the column. */
+  private final List<@Nullable Term> terms = new ArrayList<>();
+
+  SelectList(Scope scope, List<Field> fields) {
+    this.scope = scope;
+    fields.forEach(field -> add(field.name(), null, field.value()));
+  }
+
+  static SelectList of(List<QueryBody.SelectItem> items, Scope scope) {
+    SelectList list = new SelectList(scope, List.of());
+    for (QueryBody.SelectItem item : items) {
+      if (item.value() instanceof Expression.Star star) {
+        scope.star(star.qualifier()).forEach(field -> list.add(field.name(), null, field.value()));
+      } else {
+        list.add(item.alias() == null ? ColumnNames.of(item.value()) : item.alias(), item.value(), null);
+      }
+    }
+    return list;
+  }
+
+  private void add(String name, @Nullable Expression expression, @Nullable Term term) {
+    names.add(name);
+    written.add(expression);
+    terms.add(term);
+    StatementLimits.check(names.size(), StatementLimits.MAX_COLUMNS, "columns in a result");
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  List<Term> values() {
+    return terms.stream().map(term -> requireNonNull(term)).toList();
+  }
+
+  void bindRest() {
+    for (int i = 0; i < names.size(); i++) {
+      term(i, scope);
+    }
+  }
+
+  /** Unlike ORDER BY, GROUP BY takes a name as an input column's before a result column's. */
+  Term groupKey(Expression key) {
+    Scope inGroupBy = scope.in(Clause.GROUP_BY);
+    boolean input =
+        key instanceof Expression.ColumnName(List<String> parts)
+            && Source.find(scope.source().fields(), parts.getFirst()).isPresent();
+    int index = input ? -1 : resultColumn(key, "GROUP BY", inGroupBy);
+    return index < 0 ? scope.typing().key(inGroupBy.bind(key)) : asKey(index, inGroupBy);
+  }
+
+  /** The index of the column to sort by, which is added if there is none yet. */
+  int sortColumn(Expression key, String clause) {
+    int index = resultColumn(key, clause, scope);
+    if (index < 0) {
+      Term term = scope.bind(key);
+      if (!terms.contains(term)) {
+        terms.add(term);
+        StatementLimits.check(terms.size(), StatementLimits.MAX_COLUMNS, "columns in a result");
+      }
+      index = terms.indexOf(term);
+    }
+    asKey(index, scope);
+    return index;
+  }
+
+  Term asKey(int index, Scope place) {
+    Term key = scope.typing().key(term(index, place));
+    terms.set(index, key);
+    return key;
+  }
+
+  private int resultColumn(Expression key, String clause, Scope place) {
+    return switch (key) {
+      case Expression.NumberLiteral _, Expression.UntypedLiteral _, Expression.BooleanLiteral _ -> position(key, clause);
+      case Expression.ColumnName(List<String> parts) when parts.size() == 1 -> named(parts.getFirst(), clause, place);
+      default -> written.indexOf(key);
+    };
+  }
+
+  private int position(Expression constant, String clause) {
+    Integer position = constant instanceof Expression.NumberLiteral(String text) ? Ints.tryParse(text) : null;
+    if (position == null) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+    }
+    if (position < 1 || position > names.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
+    }
+    return position - 1;
+  }
+
+  private int named(String name, String clause, Scope place) {
+    int first = names.indexOf(name);
+    for (int i = first + 1; first >= 0 && i < names.size(); i++) {
+      if (names.get(i).equals(name) && !term(i, place).equals(term(first, place))) {
+        throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
+      }
+    }
+    return first;
+  }
+
+  private Term term(int index, Scope place) {
+    Term term = terms.get(index);
+    if (term == null) {
+      Expression expression = requireNonNull(written.get(index));
+      term = place.bind(expression);
+      if (!place.isInExpression()) {
+        term = new CastBinder(place).printed(expression, term);
+      }
+      terms.set(index, term);
+    }
+    return term;
+  }
+}

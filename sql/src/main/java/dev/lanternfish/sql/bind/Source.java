@@ -1,0 +1,68 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.FromItem;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of a FROM clause, and the names that it brings into scope.
+ *
+ * @param fields what an unqualified name or {@code *} sees
+ * @param tables what a qualified name sees
+ */
+record Source(Rel rel, List<Field> fields, List<Table> tables) {
+  static final Source NONE = new Source(Rel.ONE_ROW, List.of(), List.of());
+
+  /** Its name has a schema only if it is a stored relation without an alias. */
+  record Table(QualifiedName name, List<Field> fields) {
+    boolean isNamed(List<String> qualifier) {
+      return name.name().equals(qualifier.getLast())
+          && (qualifier.size() == 1 || qualifier.get(qualifier.size() - 2).equals(name.schema()));
+    }
+  }
+
+  static Source of(Output output, QualifiedName name, FromItem.@Nullable Alias alias) {
+    List<Field> fields =
+        alias == null ? output.fields() : output.renamed(alias.name(), alias.columnNames()).fields();
+    QualifiedName visible = alias == null ? name : new QualifiedName(null, alias.name());
+    return new Source(output.rel(), fields, List.of(new Table(visible, fields)));
+  }
+
+  /** The names of both, over a relation that joins them. */
+  Source with(Source right, Rel joined) {
+    for (Table added : right.tables) {
+      for (Table table : tables) {
+        boolean bothStored = table.name().schema() != null && added.name().schema() != null;
+        if (bothStored ? table.name().equals(added.name()) : table.isNamed(List.of(added.name().name()))) {
+          throw new SqlException(
+              SqlState.DUPLICATE_ALIAS,
+              "table name \"" + added.name().name() + "\" specified more than once");
+        }
+      }
+    }
+    return new Source(joined, Terms.concat(fields, right.fields), Terms.concat(tables, right.tables));
+  }
+
+  Optional<Table> table(List<String> qualifier) {
+    List<Table> found = tables.stream().filter(table -> table.isNamed(qualifier)).toList();
+    if (found.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_ALIAS, "table reference \"" + qualifier.getLast() + "\" is ambiguous");
+    }
+    return found.stream().findFirst();
+  }
+
+  static Optional<Field> find(List<Field> fields, String name) {
+    List<Field> found = fields.stream().filter(field -> field.name().equals(name)).toList();
+    if (found.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+    }
+    return found.stream().findFirst();
+  }
+}

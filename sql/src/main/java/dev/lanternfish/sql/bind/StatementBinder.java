@@ -1,0 +1,87 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.sql.Binder;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.Description;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import java.util.List;
+import java.util.Set;
+
+/** The binder's entry points, which {@link Binder} documents. */
+public final class StatementBinder {
+  private StatementBinder() {}
+
+  public static Description describe(
+      CatalogView catalog, StatementContext context, DataStatement statement, List<SqlType> declared) {
+    Parameters.Inferred parameters = new Parameters.Inferred(declared);
+    BoundStatement bound = bind(statement, Environment.start(catalog, context, parameters, Set.of()));
+    boolean hasRows = statement instanceof DataStatement.Query;
+    return new Description(
+        parameters.types(), hasRows ? ((BoundStatement.Rows) bound).columns() : List.of());
+  }
+
+  public static BoundStatement bind(
+      CatalogView catalog, StatementContext context, DataStatement statement, List<Expr.Constant> values) {
+    Parameters parameters = new Parameters.Given(values);
+    Environment first = Environment.start(catalog, context, parameters, Set.of());
+    BoundStatement bound = bind(statement, first);
+    // Only now is it known which CTEs are read twice and must give the same rows each time.
+    Set<String> unsteady = first.findings().unsteadyCtes();
+    return unsteady.isEmpty()
+        ? bound
+        : bind(statement, Environment.start(catalog, context, parameters, unsteady));
+  }
+
+  public static BoundStatement.Append bindLoad(
+      CatalogView catalog, StatementContext context, Relation.Table table, ScanSource source) {
+    Output input = TableBinder.scan(source);
+    return InsertBinder.append(new Target(plain(catalog, context), table), input.names(), input);
+  }
+
+  public static void checkDefault(CatalogView catalog, StatementContext context, ColumnDefinition column) {
+    Target.defaultValue(plain(catalog, context), column);
+  }
+
+  private static Environment plain(CatalogView catalog, StatementContext context) {
+    return Environment.start(catalog, context, Parameters.NONE, Set.of());
+  }
+
+  private static BoundStatement bind(DataStatement statement, Environment environment) {
+    Scope scope = Scope.root(environment);
+    return switch (statement) {
+      case DataStatement.Query query -> rows(QueryBinder.typed(query.tree(), scope), environment);
+      case DataStatement.CreateTableAs create -> rows(tableRows(create, scope), environment);
+      case DataStatement.Insert insert -> InsertBinder.bind(insert.tree(), scope);
+      case DataStatement.Update update -> UpdateBinder.update(update.tree(), scope);
+      case DataStatement.Delete delete -> UpdateBinder.delete(delete.tree(), scope);
+      case DataStatement.Merge merge -> MergeBinder.bind(merge.tree(), scope);
+    };
+  }
+
+  private static Output tableRows(DataStatement.CreateTableAs create, Scope scope) {
+    Output output = QueryBinder.typed(create.query().tree(), scope);
+    if (create.columnNames().size() > output.fields().size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    output = output.renamed(create.name().name(), create.columnNames());
+    Target.checkDistinct(output.names());
+    return create.withData() ? output : output.over(new Rel.Limit(output.rel(), 0, 0));
+  }
+
+  private static BoundStatement rows(Output output, Environment environment) {
+    List<Column> columns =
+        output.fields().stream().map(field -> new Column(field.name(), field.value().type())).toList();
+    return new BoundStatement.Rows(output.query(), columns, environment.findings().relations());
+  }
+}

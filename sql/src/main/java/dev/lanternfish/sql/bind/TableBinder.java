@@ -1,0 +1,60 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.FromItem;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A name in FROM: a WITH query, a view or a table. */
+final class TableBinder {
+  private TableBinder() {}
+
+  static Source bind(FromItem.TableName table, Scope scope) {
+    Environment environment = scope.environment();
+    environment.findings().countSource();
+    CommonTable common = table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
+    if (common != null) {
+      return Source.of(common.use(environment.findings()).computed(), table.name(), table.alias());
+    }
+    Relation relation = find(table.name(), environment);
+    environment.catalog().checkPrivilege(relation, Privilege.SELECT);
+    Output output =
+        switch (relation) {
+          case Relation.Table stored -> scan(stored.source());
+          case Relation.View view -> expand(view, environment);
+        };
+    return Source.of(output, relation.name(), table.alias());
+  }
+
+  static Relation find(QualifiedName name, Environment environment) {
+    Relation relation =
+        environment
+            .catalog()
+            .relation(name)
+            .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    if (!environment.stored()) {
+      environment.findings().relations().add(relation.name());
+    }
+    return relation;
+  }
+
+  static Output scan(ScanSource source) {
+    List<Variable> variables = source.columns().stream().map(column -> new Variable(column.name(), column.type())).toList();
+    return Output.of(new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()), variables);
+  }
+
+  private static Output expand(Relation.View view, Environment environment) {
+    Scope inside = Scope.root(environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
+    return QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
+        .renamed(view.name().name(), view.columnNames())
+        .computed();
+  }
+}

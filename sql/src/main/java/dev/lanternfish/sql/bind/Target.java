@@ -1,0 +1,133 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.Expression;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The table that a statement writes, and the rules for the values stored in it. */
+record Target(Environment environment, Relation.Table table) {
+  static Target of(Change change, Environment environment) {
+    Relation relation = TableBinder.find(change.target().name(), environment);
+    if (relation instanceof Relation.Table table && table.source() instanceof ScanSource.Table) {
+      return new Target(environment, table);
+    }
+    throw SqlException.unsupported("changing view or system table \"" + relation.name().name() + "\"");
+  }
+
+  void check(Privilege privilege) {
+    environment.catalog().checkPrivilege(table, privilege);
+  }
+
+  List<ColumnDefinition> columns() {
+    return table.columns();
+  }
+
+  ColumnDefinition column(String name) {
+    return columns().stream()
+        .filter(column -> column.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name().name())));
+  }
+
+  /** The columns that an INSERT with this column list and this many values fills. */
+  List<ColumnDefinition> inserted(List<String> names, int values) {
+    List<ColumnDefinition> named = names.isEmpty() ? columns() : names.stream().map(this::column).toList();
+    checkDistinct(names);
+    if (values > named.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (values < names.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    return named.subList(0, values);
+  }
+
+  static void checkDistinct(List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+  }
+
+  /** A written value or DEFAULT, in the column's type. */
+  Term value(ColumnDefinition column, Expression written, Scope scope) {
+    return written instanceof Expression.Default
+        ? defaultValue(environment, column)
+        : assign(environment, column, scope.bind(written));
+  }
+
+  /** A whole new row, from values for some of its columns. */
+  List<Term> row(List<ColumnDefinition> given, List<? extends Term> values) {
+    List<Term> row = new ArrayList<>();
+    for (ColumnDefinition column : columns()) {
+      int index = given.indexOf(column);
+      row.add(checked(column, index < 0 ? defaultValue(environment, column) : assign(environment, column, values.get(index))));
+    }
+    return row;
+  }
+
+  /** The new values of an UPDATE's columns. */
+  Map<ColumnDefinition, Term> assignments(List<Change.SetClause> clauses, Scope scope) {
+    Map<ColumnDefinition, Term> values = new HashMap<>();
+    for (Change.SetClause clause : clauses) {
+      ColumnDefinition column = column(clause.column());
+      if (values.put(column, checked(column, value(column, clause.value(), scope.in(Clause.ASSIGNMENT)))) != null) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+      }
+    }
+    return values;
+  }
+
+  private Term checked(ColumnDefinition column, Term value) {
+    if (!column.notNull()) {
+      return value;
+    }
+    String message =
+        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+            .formatted(column.name(), table.name().name());
+    return Terms.coalesce(List.of(value, Terms.failure(SqlState.NOT_NULL_VIOLATION, message, column.type())));
+  }
+
+  static Term defaultValue(Environment environment, ColumnDefinition column) {
+    if (column.defaultSql() == null) {
+      return Terms.nullOf(column.type());
+    }
+    Scope scope = Scope.root(environment.forStoredText(environment.catalog(), Parameters.NONE)).in(Clause.DEFAULT);
+    Term value = scope.bind(StatementParser.parseExpression(column.defaultSql()));
+    if (Terms.inputs(value).findAny().isPresent()) {
+      throw SqlException.unsupported("a subquery in a DEFAULT expression");
+    }
+    return assign(environment, column, value);
+  }
+
+  private static Term assign(Environment environment, ColumnDefinition column, Term value) {
+    if (!Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s"
+              .formatted(column.name(), column.type().unbounded(), value.type().unbounded()));
+    }
+    return environment.typing().cast(value, column.type(), CastContext.ASSIGNMENT);
+  }
+}

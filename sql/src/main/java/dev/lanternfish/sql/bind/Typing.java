@@ -1,0 +1,166 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.ConstantFolder;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.Volatility;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Term;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Casts, overloads and constants, for terms. The rules themselves are the evaluator's. */
+final class Typing {
+  private final StatementContext context;
+  private final Parameters parameters;
+  private final Findings findings;
+
+  Typing(StatementContext context, Parameters parameters, Findings findings) {
+    this.context = context;
+    this.parameters = parameters;
+    this.findings = findings;
+  }
+
+  /** Whether only types are wanted, so that parameters have no values. */
+  boolean isDescribing() {
+    return parameters instanceof Parameters.Inferred;
+  }
+
+  Term cast(Term term, SqlType type, CastContext castContext) {
+    if (term.type().equals(type)) {
+      return term;
+    }
+    if (term instanceof Term.Literal literal && Terms.isUntyped(term)) {
+      Expr cast = Casts.coerce(new Expr.Constant(term.type(), literal.value()), type, castContext);
+      return new Term.Literal(type, evaluate(cast));
+    }
+    if (Terms.isUntyped(term) && parameters instanceof Parameters.Inferred inferred) {
+      return cast(inferred.settle(term, type), type, castContext);
+    }
+    Expr cast = Casts.coerce(new Expr.ColumnRef(0, term.type()), type, castContext);
+    return new Term.Special(((Expr.Special) cast).form(), List.of(term), type);
+  }
+
+  /** An implicit cast to a parameter's type, which leaves a length or scale alone. */
+  Term argument(Term term, SqlType type) {
+    return term.type().unbounded().equals(type.unbounded())
+        ? term
+        : cast(term, type.unbounded(), CastContext.IMPLICIT);
+  }
+
+  List<Term> arguments(List<Term> terms, List<SqlType> types) {
+    return IntStream.range(0, terms.size()).mapToObj(i -> argument(terms.get(i), types.get(i))).toList();
+  }
+
+  /** A literal or parameter that nothing has given a type is text. */
+  Term typed(Term term) {
+    return Terms.isUntyped(term) ? cast(term, SqlType.TEXT, CastContext.IMPLICIT) : term;
+  }
+
+  Term condition(Term term, String construct) {
+    return required(term, SqlType.BOOLEAN, construct);
+  }
+
+  Term required(Term term, SqlType type, String construct) {
+    if (!Casts.allowed(term.type(), type, CastContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s"
+              .formatted(construct, type, term.type().unbounded()));
+    }
+    return cast(term, type, CastContext.ASSIGNMENT);
+  }
+
+  /** The terms, cast to their common type. */
+  List<Term> unify(String construct, List<Term> terms) {
+    SqlType type = Casts.commonType(construct, Terms.types(terms));
+    return terms.stream().map(term -> cast(term, type, CastContext.IMPLICIT)).toList();
+  }
+
+  Signature resolve(String function, List<Term> arguments) {
+    Signature signature = Functions.resolve(function, Terms.types(arguments));
+    if (signature.volatility() == Volatility.VOLATILE) {
+      findings.noteVolatileCall();
+    }
+    return signature;
+  }
+
+  Term call(String function, Term... arguments) {
+    return call(resolve(function, List.of(arguments)), List.of(arguments));
+  }
+
+  Term call(Signature signature, List<Term> arguments) {
+    return new Term.Call(signature.name(), arguments(arguments, signature.parameters()), signature.result());
+  }
+
+  /** A term that rows are sorted or grouped by. */
+  Term key(Term term) {
+    Term key = typed(term);
+    if (!isOrderable(key)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an equality or ordering operator for type " + key.type());
+    }
+    return key;
+  }
+
+  /** An order in which rows tie only if the terms are equal for them. */
+  List<Ordering> tieBreakers(Stream<Term> inputs) {
+    return inputs
+        .filter(input -> !Terms.isUntyped(input))
+        .distinct()
+        .map(input -> isOrderable(input) ? input : cast(input, SqlType.TEXT, CastContext.EXPLICIT))
+        .map(input -> new Ordering(input, false, false))
+        .toList();
+  }
+
+  private static boolean isOrderable(Term term) {
+    return dev.lanternfish.expr.key.Ordering.isOrderable(term.type());
+  }
+
+  /**
+   * The value of a term that must be known before planning. While describing, anything that depends
+   * on a parameter is null.
+   */
+  @Nullable Object constant(Term term, String what) {
+    boolean constant = isConstant(term);
+    if (!constant && !isDescribing()) {
+      throw SqlException.unsupported(what + " that is not a constant");
+    }
+    return constant ? evaluate(toExpr(term)) : null;
+  }
+
+  @Nullable String constantText(Term term, String what) {
+    return (String) constant(cast(term, SqlType.TEXT, CastContext.EXPLICIT), what);
+  }
+
+  private @Nullable Object evaluate(Expr expr) {
+    return ConstantFolder.foldOrFail(expr, context) instanceof Expr.Constant constant
+        ? constant.value()
+        : ConstantFolder.evaluate(expr, context);
+  }
+
+  private static boolean isConstant(Term term) {
+    return term instanceof Term.Literal
+        || ((term instanceof Term.Call || term instanceof Term.Special)
+            && term.arguments().stream().allMatch(Typing::isConstant));
+  }
+
+  private static Expr toExpr(Term term) {
+    List<Expr> arguments = term.arguments().stream().map(Typing::toExpr).toList();
+    return switch (term) {
+      case Term.Call call -> new Expr.Call(call.function(), arguments, call.type());
+      case Term.Special special -> new Expr.Special(special.form(), arguments, special.type());
+      default -> new Expr.Constant(term.type(), ((Term.Literal) term).value());
+    };
+  }
+}

@@ -1,0 +1,106 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.StatementLimits;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The window function calls of one SELECT. */
+final class Windows {
+  private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
+
+  /** How a call's rows are split and ordered. Calls that agree on it share one sort. */
+  record Arrangement(List<Term> partitionBy, List<Ordering> orderBy) {}
+
+  record Call(Arrangement arrangement, String function, List<Term> arguments, @Nullable Term filter, Rel.Frame frame) {
+    boolean dependsOnTies() {
+      return BY_POSITION.contains(function) || frame.unit() == Window.Unit.ROWS;
+    }
+  }
+
+  private final Map<Call, Variable> calls = new LinkedHashMap<>();
+
+  Variable add(Call call, SqlType type) {
+    StatementLimits.check(calls.size(), StatementLimits.MAX_COLUMNS, "window functions in a query");
+    return calls.computeIfAbsent(call, _ -> new Variable(call.function(), type));
+  }
+
+  boolean defines(Term term) {
+    return calls.containsValue(term);
+  }
+
+  /**
+   * Adds the calls' variables to the input.
+   *
+   * @param overGroups rewrites a term for the input, which may be grouped
+   * @param results the variables that the query's result is computed from
+   */
+  Rel apply(Rel input, UnaryOperator<Term> overGroups, List<Term> results, Environment environment) {
+    Map<Arrangement, List<Rel.WindowValue>> steps = new LinkedHashMap<>();
+    calls.forEach(
+        (call, variable) -> {
+          List<Term> arguments = call.arguments().stream().map(overGroups).toList();
+          List<Ordering> orderBy = new ArrayList<>();
+          for (Ordering key : call.arrangement().orderBy()) {
+            orderBy.add(new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
+          }
+          if (call.dependsOnTies()) {
+            environment.findings().noteArbitraryChoice();
+          }
+          if (call.dependsOnTies() && environment.repeatable()) {
+            Stream<Term> inputs = Terms.concat(results, arguments).stream().flatMap(Terms::inputs);
+            orderBy.addAll(environment.typing().tieBreakers(inputs));
+          }
+          Rel.Frame frame = call.frame();
+          steps
+              .computeIfAbsent(
+                  new Arrangement(call.arrangement().partitionBy().stream().map(overGroups).toList(), orderBy),
+                  _ -> new ArrayList<>())
+              .add(
+                  new Rel.WindowValue(
+                      variable,
+                      call.function(),
+                      arguments,
+                      call.filter() == null ? null : overGroups.apply(call.filter()),
+                      new Rel.Frame(
+                          frame.unit(), map(frame.start(), overGroups), map(frame.end(), overGroups), frame.exclusion())));
+        });
+    StatementLimits.checkDepth(steps.size());
+    Rel rel = input;
+    for (var step : steps.entrySet()) {
+      rel = new Rel.Window(rel, step.getKey().partitionBy(), step.getKey().orderBy(), step.getValue());
+    }
+    return rel;
+  }
+
+  private static Rel.Bound map(Rel.Bound bound, UnaryOperator<Term> replace) {
+    return bound.offset() == null ? bound : new Rel.Bound(bound.kind(), replace.apply(bound.offset()));
+  }
+
+  /** Numbers or ranks the rows of each partition into the variable. */
+  static Rel numbering(Rel input, String function, Arrangement arrangement, Variable number) {
+    return new Rel.Window(
+        input,
+        arrangement.partitionBy(),
+        arrangement.orderBy(),
+        List.of(new Rel.WindowValue(number, function, List.of(), null, Rel.Frame.DEFAULT)));
+  }
+
+  /** Keeps the first row of each partition. */
+  static Rel firstOfEach(Rel input, Arrangement arrangement) {
+    Variable number = new Variable("row_number", SqlType.BIGINT);
+    return new Rel.Filter(
+        numbering(input, "row_number", arrangement, number), Terms.compare("=", number, Terms.bigint(1)));
+  }
+}
