@@ -5,7 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -17,6 +17,7 @@ import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls of aggregate and window functions. Each leaves a variable in its expression. */

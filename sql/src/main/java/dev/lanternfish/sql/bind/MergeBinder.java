@@ -2,7 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;

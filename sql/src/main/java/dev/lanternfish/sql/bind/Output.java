@@ -6,6 +6,7 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;

@@ -11,7 +11,7 @@ import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.Volatility;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Term;
 import java.util.List;
 import java.util.stream.IntStream;

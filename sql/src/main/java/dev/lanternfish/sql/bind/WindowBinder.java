@@ -5,7 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Unit;
 import dev.lanternfish.plan.logical.Rel;

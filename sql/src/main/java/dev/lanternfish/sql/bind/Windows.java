@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
