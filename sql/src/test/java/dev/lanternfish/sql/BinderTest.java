@@ -1,5 +1,8 @@
 package dev.lanternfish.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -9,8 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class BinderTest {
   private final FakeCatalog catalog =
@@ -56,7 +57,7 @@ class BinderTest {
       textBlock =
           """
           SELECT $1, $2 + 1 FROM tickets WHERE created_at > $3 LIMIT $4 | [text, integer, timestamp without time zone, bigint]
-          SELECT 1 FROM tickets WHERE id = ANY ($1) AND status IN ($2, $3) | [bigint[], text, text]
+          SELECT 1 FROM tickets WHERE id = ANY ($1) AND status IN ($2, $3) | [bigint[], character varying, character varying]
           SELECT 1 FROM notes WHERE $1 IS NULL OR id = $1 | [integer]
           INSERT INTO tickets (id, price) VALUES ($1, $2) | [bigint, numeric]
           INSERT INTO notes SELECT $1, $2 | [integer, text]
@@ -99,13 +100,19 @@ class BinderTest {
             .mapToObj(i -> ", t%d AS (SELECT 1 FROM t%d a, t%d b)".formatted(i, i - 1, i - 1))
             .collect(Collectors.joining("", "WITH t0 AS (SELECT 1)", " TABLE t39"));
     assertFails(doubling, "54000", "tables and subqueries");
-    assertFails("SELECT " + "(".repeat(60) + "true" + " BETWEEN false AND true)".repeat(60), "54000", "expressions");
+    assertFails(
+        "SELECT " + "(".repeat(60) + "true" + " BETWEEN false AND true)".repeat(60),
+        "54000",
+        "expressions");
   }
 
   @Test
   void samplesAreDistinctButAnErrorSharesItsCall() {
     String call = "ai_complete(note, model => 'warm')";
-    List<Term> outputs = rows("SELECT %s, %s, ai_error(%s) FROM notes".formatted(call, call, call)).query().outputs();
+    List<Term> outputs =
+        rows("SELECT %s, %s, ai_error(%s) FROM notes".formatted(call, call, call))
+            .query()
+            .outputs();
     assertThat(outputs.get(0)).isNotEqualTo(outputs.get(1));
     assertThat(outputs.get(2)).isEqualTo(new Term.ModelError(outputs.get(0)));
   }
@@ -119,7 +126,8 @@ class BinderTest {
 
   @Test
   void reportsTheRelationsThatTheQueryItselfNames() {
-    assertThat(rows("SELECT 1 FROM open_tickets, notes").relations()).hasToString("[public.open_tickets, public.notes]");
+    assertThat(rows("SELECT 1 FROM open_tickets, notes").relations())
+        .hasToString("[public.open_tickets, public.notes]");
   }
 
   @ParameterizedTest
@@ -141,7 +149,8 @@ class BinderTest {
   private void assertFails(String sql, String state, String message) {
     assertThatThrownBy(() -> bind(sql))
         .hasMessageContaining(message)
-        .isInstanceOfSatisfying(SqlException.class, failure -> assertThat(failure.state().code()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            SqlException.class, failure -> assertThat(failure.state().code()).isEqualTo(state));
   }
 
   private Description describe(String sql) {

@@ -27,7 +27,13 @@ import java.util.TreeSet;
 /** A catalog built from CREATE statements. Models are "small", "warm" and "vectors". */
 final class FakeCatalog implements CatalogView {
   private static final Gateway GATEWAY =
-      new Gateway("main", URI.create("http://127.0.0.1:1/v1"), new Quota(1, 0, 0, 0), null, Duration.ofSeconds(1), Gateway.Http.AUTO);
+      new Gateway(
+          "main",
+          URI.create("http://127.0.0.1:1/v1"),
+          new Quota(1, 0, 0, 0),
+          null,
+          Duration.ofSeconds(1),
+          Gateway.Http.AUTO);
 
   final Set<String> privilegesChecked = new TreeSet<>();
   private final Map<String, Relation> relations = new HashMap<>();
@@ -44,12 +50,17 @@ final class FakeCatalog implements CatalogView {
 
   Binder binder() {
     return new Binder(
-        this, new StatementContext("q", "c", "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
+        this,
+        new StatementContext(
+            "q", "c", "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
   }
 
   private static Relation table(SchemaStatement.CreateTable table) {
     List<Column> columns = table.columns().stream().map(ColumnDefinition::column).toList();
-    return new Relation.Table(inPublic(table.name()), table.columns(), new ScanSource.Table(table.name().name(), columns, "metadata"));
+    return new Relation.Table(
+        inPublic(table.name()),
+        table.columns(),
+        new ScanSource.Table(table.name().name(), columns, "metadata"));
   }
 
   private static QualifiedName inPublic(QualifiedName name) {
@@ -75,7 +86,18 @@ final class FakeCatalog implements CatalogView {
   public Model model(String name, Model.Kind kind) {
     String chosen = name != null ? name : kind == Model.Kind.CHAT ? "small" : "vectors";
     Model.Kind actual = chosen.equals("vectors") ? Model.Kind.EMBEDDING : Model.Kind.CHAT;
-    return new Model(chosen, GATEWAY, actual, chosen, 0, 0, chosen.equals("warm") ? 1 : 0, 0, 1, Duration.ofDays(1), 0);
+    return new Model(
+        chosen,
+        GATEWAY,
+        actual,
+        chosen,
+        0,
+        0,
+        chosen.equals("warm") ? 1 : 0,
+        0,
+        1,
+        Duration.ofDays(1),
+        0);
   }
 
   @Override
@@ -87,9 +109,13 @@ final class FakeCatalog implements CatalogView {
   public Optional<CatalogFunction> function(String name, int argumentCount) {
     return Optional.ofNullable(
         switch (name) {
-          case "regclassin" -> new CatalogFunction.Computed(List.of(SqlType.TEXT), SqlType.OID, _ -> 7L);
+          case "regclassin" ->
+              new CatalogFunction.Computed(List.of(SqlType.TEXT), SqlType.OID, _ -> 7L);
           case "regclassout" ->
-              new CatalogFunction.Inlined(List.of(SqlType.OID), SqlType.TEXT, "(SELECT body FROM tickets WHERE id = $1::bigint)");
+              new CatalogFunction.Inlined(
+                  List.of(SqlType.OID),
+                  SqlType.TEXT,
+                  "(SELECT body FROM tickets WHERE id = $1::bigint)");
           default -> null;
         });
   }

@@ -1,6 +1,8 @@
 package dev.lanternfish.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.parse.StatementParser;
@@ -13,7 +15,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SqlParserTest {
   @ParameterizedTest
@@ -41,7 +42,8 @@ class SqlParserTest {
           ((SELECT 1) UNION SELECT 2) <=> ((((SELECT 1) UNION SELECT 2)))
           """)
   void readsBothSpellingsAlike(String one, String other) {
-    assertThat(StatementParser.parseExpression(one)).isEqualTo(StatementParser.parseExpression(other));
+    assertThat(StatementParser.parseExpression(one))
+        .isEqualTo(StatementParser.parseExpression(other));
   }
 
   @ParameterizedTest
@@ -73,7 +75,8 @@ class SqlParserTest {
 
   @Test
   void aJobKeepsItsStatementsOwnText() {
-    List<Statement> statements = SqlParser.parse(";SUBMIT JOB j AS CREATE TABLE d (x) AS SELECT ';' -- done\n; COMMIT");
+    List<Statement> statements =
+        SqlParser.parse(";SUBMIT JOB j AS CREATE TABLE d (x) AS SELECT ';' -- done\n; COMMIT");
     assertThat(statements).hasSize(2);
     DataStatement statement = ((JobStatement.SubmitJob) statements.getFirst()).statement();
     assertThat(statement.sql()).isEqualTo("CREATE TABLE d (x) AS SELECT ';'");
@@ -98,15 +101,21 @@ class SqlParserTest {
           DELETE FROM t RETURNING a | 0A000 | RETURNING is not supported
           """)
   void namesWhatIsWrong(String sql, String state, String message) {
-    assertThat(failure(sql)).hasMessage(message).extracting(error -> error.state().code()).isEqualTo(state);
+    assertThat(failure(sql))
+        .hasMessage(message)
+        .extracting(error -> error.state().code())
+        .isEqualTo(state);
   }
 
   @Test
   void refusesWhatIsTooDeepOrTooLong() {
-    for (String level : List.of("(", "NOT ", "- ", "a + ", "CASE WHEN ", "ARRAY[", "1 EXCEPT SELECT ")) {
-      assertThat(failure("SELECT " + level.repeat(10_000) + "1").state()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
+    for (String level :
+        List.of("(", "NOT ", "- ", "a + ", "CASE WHEN ", "ARRAY[", "1 EXCEPT SELECT ")) {
+      assertThat(failure("SELECT " + level.repeat(10_000) + "1").state())
+          .isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
     }
-    assertThat(failure("SELECT " + "1,".repeat(StatementLimits.MAX_TOKENS)).state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(failure("SELECT " + "1,".repeat(StatementLimits.MAX_TOKENS)).state())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
     assertThat(SqlParser.parse("SELECT " + "a OR ".repeat(10_000) + "b")).hasSize(1);
   }
 
@@ -118,7 +127,11 @@ class SqlParserTest {
     Random random = new Random(1);
     int parsed = 0;
     for (int i = 0; i < 20_000; i++) {
-      String sql = random.ints(random.nextInt(8), 0, words.length).mapToObj(at -> words[at]).collect(Collectors.joining(" "));
+      String sql =
+          random
+              .ints(random.nextInt(8), 0, words.length)
+              .mapToObj(at -> words[at])
+              .collect(Collectors.joining(" "));
       try {
         parsed += SqlParser.parse(i % 2 == 0 ? sql : "SELECT " + sql).size();
       } catch (SqlException expected) {

@@ -9,14 +9,13 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.SortItem;
 import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,8 @@ final class AggregateBinder {
 
   private Rel.AggregateValue value(Call call, List<Expression> written, Scope inside) {
     Aggregation aggregation = call.aggregation();
-    Term filter = aggregation.filter() == null ? null : inside.condition(aggregation.filter(), "FILTER");
+    Term filter =
+        aggregation.filter() == null ? null : inside.condition(aggregation.filter(), "FILTER");
     if (aggregation.withinGroup()) {
       return orderedSet(call, inside, filter);
     }
@@ -79,16 +79,26 @@ final class AggregateBinder {
             SqlState.INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
       }
-      orderBy.add(new Ordering(aggregation.distinct() ? arguments.get(bound.indexOf(key)) : key, item.descending(), item.nullsFirst()));
+      orderBy.add(
+          new Ordering(
+              aggregation.distinct() ? arguments.get(bound.indexOf(key)) : key,
+              item.descending(),
+              item.nullsFirst()));
     }
     return new Rel.AggregateValue(
-        new Variable(call.name(), signature.result()), call.name(), arguments, aggregation.distinct(), filter, orderBy);
+        new Variable(call.name(), signature.result()),
+        call.name(),
+        arguments,
+        aggregation.distinct(),
+        filter,
+        orderBy);
   }
 
   private Rel.AggregateValue orderedSet(Call call, Scope inside, @Nullable Term filter) {
     List<SortItem> items = call.aggregation().orderBy();
     List<Term> direct = inside.bindAll(call.arguments());
-    List<Term> bound = Terms.concat(direct, inside.bindAll(items.stream().map(SortItem::value).toList()));
+    List<Term> bound =
+        Terms.concat(direct, inside.bindAll(items.stream().map(SortItem::value).toList()));
     if (Functions.kindOf(call.name()).orElseThrow() == FunctionKind.WINDOW || items.size() > 1) {
       throw SqlException.unsupported("this use of WITHIN GROUP with " + call.name());
     }
@@ -98,15 +108,26 @@ final class AggregateBinder {
     direct.forEach(argument -> scope.level().grouping().fromSubquery(argument, scope.source()));
     List<Term> arguments = new ArrayList<>(typing.arguments(bound, signature.parameters()));
     arguments.addFirst(typing.key(arguments.removeLast()));
-    Ordering order = new Ordering(arguments.getFirst(), items.getFirst().descending(), items.getFirst().nullsFirst());
+    Ordering order =
+        new Ordering(
+            arguments.getFirst(), items.getFirst().descending(), items.getFirst().nullsFirst());
     return new Rel.AggregateValue(
-        new Variable(call.name(), signature.result()), call.name(), arguments, false, filter, List.of(order));
+        new Variable(call.name(), signature.result()),
+        call.name(),
+        arguments,
+        false,
+        filter,
+        List.of(order));
   }
 
   private static void checkKind(Call call, FunctionKind kind) {
     Aggregation aggregation = call.aggregation();
     if (aggregation.withinGroup() != (kind == FunctionKind.ORDERED_SET)) {
-      throw wrongUse("WITHIN GROUP is " + (aggregation.withinGroup() ? "not allowed" : "required") + " for " + call.name());
+      throw wrongUse(
+          "WITHIN GROUP is "
+              + (aggregation.withinGroup() ? "not allowed" : "required")
+              + " for "
+              + call.name());
     }
     if (kind == FunctionKind.WINDOW && call.over() == null) {
       throw wrongUse("window function " + call.name() + " requires an OVER clause");

@@ -7,9 +7,9 @@ import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -56,14 +56,18 @@ final class CallBinder {
 
   private Term plain(String name, List<Expression> written) {
     if (name.equals("coalesce") && !written.isEmpty()) {
-      return generators().forbidIn("COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
+      return generators()
+          .forbidIn(
+              "COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
     }
     if (name.equals("grouping")) {
       AggregateBinder.checkPlace(scope);
       return scope.level().grouping().membership(scope.bindAll(written));
     }
     List<Term> arguments = scope.bindAll(written);
-    return new CatalogCallBinder(scope).bind(name, arguments).orElseGet(() -> builtin(name, arguments));
+    return new CatalogCallBinder(scope)
+        .bind(name, arguments)
+        .orElseGet(() -> builtin(name, arguments));
   }
 
   private Term builtin(String name, List<Term> arguments) {
@@ -74,7 +78,8 @@ final class CallBinder {
       return typing.cast(arguments.getFirst(), TypeName.of(name).resolve(), CastContext.EXPLICIT);
     }
     if (!arguments.isEmpty() && name.matches("greatest|least")) {
-      return typing.call(name, typing.unify(name.toUpperCase(Locale.ROOT), arguments).toArray(Term[]::new));
+      return typing.call(
+          name, typing.unify(name.toUpperCase(Locale.ROOT), arguments).toArray(Term[]::new));
     }
     Signature signature = typing.resolve(name, arguments);
     if (signature.kind() != FunctionKind.SET_RETURNING) {
@@ -86,7 +91,8 @@ final class CallBinder {
     if (signature.columns().size() > 1) {
       throw SqlException.unsupported(name + " outside FROM");
     }
-    return generators().add(name, typing.arguments(arguments, signature.parameters()), signature.result());
+    return generators()
+        .add(name, typing.arguments(arguments, signature.parameters()), signature.result());
   }
 
   private Generators generators() {
@@ -103,17 +109,20 @@ final class CallBinder {
     if (!call.name().equals("make_interval") || !remaining.containsAll(call.named().keySet())) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
-          "function %s with arguments named %s does not exist".formatted(call.name(), call.named().keySet()));
+          "function %s with arguments named %s does not exist"
+              .formatted(call.name(), call.named().keySet()));
     }
     Expression zero = new Expression.NumberLiteral("0");
     return Terms.concat(
-        call.arguments(), remaining.stream().map(part -> call.named().getOrDefault(part, zero)).toList());
+        call.arguments(),
+        remaining.stream().map(part -> call.named().getOrDefault(part, zero)).toList());
   }
 
   static void checkSchema(Call call) {
     String schema = call.function().schema();
     if (schema != null && !SCHEMAS.contains(schema)) {
-      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + call.function() + " does not exist");
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function " + call.function() + " does not exist");
     }
   }
 
@@ -121,13 +130,17 @@ final class CallBinder {
     if (call.over() != null || !call.aggregation().equals(Aggregation.NONE)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          call.name() + " is not an aggregate or window function, so it takes no DISTINCT, ORDER BY, FILTER or OVER");
+          call.name()
+              + " is not an aggregate or window function, so it takes no DISTINCT, ORDER BY, FILTER or OVER");
     }
   }
 
   static SqlException undefined(String name, List<Term> arguments) {
     String types =
-        arguments.stream().map(argument -> argument.type().unbounded().toString()).collect(Collectors.joining(", "));
-    return new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + types + ") does not exist");
+        arguments.stream()
+            .map(argument -> argument.type().unbounded().toString())
+            .collect(Collectors.joining(", "));
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + types + ") does not exist");
   }
 }

@@ -40,7 +40,8 @@ final class CastBinder {
       return new Term.Special(Expr.Form.ARRAY, elements, type);
     }
     Term operand = scope.bind(cast.operand());
-    return explicit(Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
+    return explicit(
+        Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }
 
   /** The term, or if it was written as a cast to a type such as regclass, the object's name. */

@@ -22,7 +22,11 @@ final class CatalogCallBinder {
   }
 
   Optional<Term> bind(String name, List<Term> arguments) {
-    return scope.environment().catalog().function(name, arguments.size()).map(function -> call(name, function, arguments));
+    return scope
+        .environment()
+        .catalog()
+        .function(name, arguments.size())
+        .map(function -> call(name, function, arguments));
   }
 
   private Term call(String name, CatalogFunction function, List<Term> written) {
@@ -35,10 +39,12 @@ final class CatalogCallBinder {
       arguments.add(typing.cast(written.get(i), type, CastContext.ASSIGNMENT));
     }
     return switch (function) {
-      case CatalogFunction.Computed computed when typing.isDescribing() -> Terms.nullOf(computed.resultType());
+      case CatalogFunction.Computed computed when typing.isDescribing() ->
+          Terms.nullOf(computed.resultType());
       case CatalogFunction.Computed computed -> {
         List<@Nullable Object> values = new ArrayList<>();
-        arguments.forEach(argument -> values.add(typing.constant(argument, "an argument of " + name)));
+        arguments.forEach(
+            argument -> values.add(typing.constant(argument, "an argument of " + name)));
         yield new Term.Literal(computed.resultType(), computed.body().apply(values));
       }
       case CatalogFunction.Inlined inlined -> inline(inlined, arguments);
@@ -47,7 +53,10 @@ final class CatalogCallBinder {
 
   private Term inline(CatalogFunction.Inlined function, List<Term> arguments) {
     Environment environment = scope.environment();
-    Scope body = Scope.root(environment.forStoredText(environment.catalog(), new Parameters.Arguments(argumentsOverGroups(arguments))));
+    Scope body =
+        Scope.root(
+            environment.forStoredText(
+                environment.catalog(), new Parameters.Arguments(argumentsOverGroups(arguments))));
     Term value = body.bind(StatementParser.parseExpression(function.expression()));
     return typing.cast(value, function.resultType(), CastContext.EXPLICIT);
   }
@@ -56,7 +65,9 @@ final class CatalogCallBinder {
   private List<Term> argumentsOverGroups(List<Term> arguments) {
     Grouping grouping = scope.level().grouping();
     return scope.clause().followsGrouping()
-        ? arguments.stream().map(argument -> grouping.fromSubquery(argument, scope.source())).toList()
+        ? arguments.stream()
+            .map(argument -> grouping.fromSubquery(argument, scope.source()))
+            .toList()
         : arguments;
   }
 }

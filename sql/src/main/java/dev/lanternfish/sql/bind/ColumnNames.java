@@ -36,7 +36,8 @@ final class ColumnNames {
     return switch (expression) {
       case Expression.Cast(_, TypeName type) when type.isObjectName() -> Optional.of(type.name());
       case Expression.Cast(_, TypeName type) ->
-          Optional.of(new TypeName(type.name(), type.modifiers(), false).resolve().kind().catalogName());
+          Optional.of(
+              new TypeName(type.name(), type.modifiers(), false).resolve().kind().catalogName());
       case Expression.Case _ -> Optional.of("case");
       case Expression.Collate collate -> fallback(collate.operand());
       case Expression.Subscript subscript -> fallback(subscript.array());

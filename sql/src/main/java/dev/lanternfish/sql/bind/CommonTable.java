@@ -28,7 +28,8 @@ final class CommonTable {
   /** The scope with the clause's tables in it. */
   static Scope define(With with, Scope outer) {
     Environment environment = outer.environment();
-    StatementLimits.check(with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
+    StatementLimits.check(
+        with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
     if (with.recursive()) {
       for (With.Item item : with.items()) {
         environment = environment.with(new CommonTable(item, null));
@@ -37,10 +38,13 @@ final class CommonTable {
     Set<String> names = new HashSet<>();
     for (With.Item item : with.items()) {
       if (!names.add(item.name())) {
-        throw new SqlException(SqlState.DUPLICATE_ALIAS, "WITH query name \"" + item.name() + "\" specified more than once");
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name() + "\" specified more than once");
       }
       boolean unsteady = environment.findings().unsteadyCtes().contains(item.name());
-      CommonTable table = new CommonTable(item, outer.with(unsteady ? environment.madeRepeatable() : environment));
+      CommonTable table =
+          new CommonTable(item, outer.with(unsteady ? environment.madeRepeatable() : environment));
       table.bindFirstCopy(environment.findings());
       environment = environment.with(table);
     }
@@ -62,7 +66,9 @@ final class CommonTable {
     }
     if (isVolatile) {
       throw SqlException.unsupported(
-          "reading WITH query \"" + name() + "\" twice, when it calls a volatile function or a model above temperature 0,");
+          "reading WITH query \""
+              + name()
+              + "\" twice, when it calls a volatile function or a model above temperature 0,");
     }
     if (arbitrary) {
       findings.unsteadyCtes().add(name());

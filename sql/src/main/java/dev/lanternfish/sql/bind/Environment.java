@@ -23,7 +23,10 @@ record Environment(
     boolean stored) {
 
   static Environment start(
-      CatalogView catalog, StatementContext context, Parameters parameters, Set<String> unsteadyCtes) {
+      CatalogView catalog,
+      StatementContext context,
+      Parameters parameters,
+      Set<String> unsteadyCtes) {
     Findings findings = new Findings(unsteadyCtes);
     Typing typing = new Typing(context, parameters, findings);
     return new Environment(catalog, typing, findings, parameters, Map.of(), false, false);

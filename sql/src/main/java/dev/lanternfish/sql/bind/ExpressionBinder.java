@@ -17,7 +17,8 @@ import java.util.Set;
 
 /** Turns an expression into a typed term. */
 final class ExpressionBinder {
-  private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic");
+  private static final Set<String> BYTE_ORDER_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic");
 
   private final Scope scope;
   private final Typing typing;
@@ -42,8 +43,10 @@ final class ExpressionBinder {
       case Expression.Parameter parameter ->
           scope.findings().repeated(scope.environment().parameters().get(parameter.number()));
       case Expression.Prefix prefix -> typing.call(prefix.operator(), bind(prefix.operand()));
-      case Expression.Infix infix when infix.left() instanceof Expression.Row -> predicates.rowComparison(infix);
-      case Expression.Infix infix -> typing.call(infix.operator(), bind(infix.left()), bind(infix.right()));
+      case Expression.Infix infix when infix.left() instanceof Expression.Row ->
+          predicates.rowComparison(infix);
+      case Expression.Infix infix ->
+          typing.call(infix.operator(), bind(infix.left()), bind(infix.right()));
       case Expression.And and -> Terms.and(conditions(and.operands(), "AND"));
       case Expression.Or or -> Terms.or(conditions(or.operands(), "OR"));
       case Expression.Not not -> Terms.not(typing.condition(bind(not.operand()), "NOT"));
@@ -95,15 +98,18 @@ final class ExpressionBinder {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
     Term value = output.values().getFirst();
-    return new Term.Subquery(kind, output.rel(), kind == Term.Subquery.Kind.ARRAY ? element(value) : value);
+    return new Term.Subquery(
+        kind, output.rel(), kind == Term.Subquery.Kind.ARRAY ? element(value) : value);
   }
 
   private Term array(Expression.ArrayOf array) {
     if (array.elements().isEmpty()) {
-      throw new SqlException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+      throw new SqlException(
+          SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
     }
     List<Term> elements = typing.unify("ARRAY", scope.bindAll(array.elements()));
-    return new Term.Special(Expr.Form.ARRAY, elements, SqlType.arrayOf(element(elements.getFirst()).type()));
+    return new Term.Special(
+        Expr.Form.ARRAY, elements, SqlType.arrayOf(element(elements.getFirst()).type()));
   }
 
   static Term element(Term term) {
@@ -140,9 +146,11 @@ final class ExpressionBinder {
       throw SqlException.unsupported("collation \"" + collate.collation() + "\"");
     }
     Term operand = bind(collate.operand());
-    SqlType type = operand.type().kind() == Kind.ARRAY ? operand.type().elementType() : operand.type();
+    SqlType type =
+        operand.type().kind() == Kind.ARRAY ? operand.type().elementType() : operand.type();
     if (!Terms.isUntyped(operand) && Category.of(type) != Category.STRING) {
-      throw new SqlException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type);
     }
     return operand;
   }

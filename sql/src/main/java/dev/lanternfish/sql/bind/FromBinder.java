@@ -2,8 +2,8 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
@@ -24,7 +24,10 @@ final class FromBinder {
     Source all = Source.NONE;
     for (FromItem item : items) {
       Source next = bind(item, outer.inner(all, Clause.FROM));
-      all = all == Source.NONE ? next : all.with(next, new Rel.Join(JoinKind.INNER, all.rel(), next.rel(), Terms.TRUE));
+      all =
+          all == Source.NONE
+              ? next
+              : all.with(next, new Rel.Join(JoinKind.INNER, all.rel(), next.rel(), Terms.TRUE));
     }
     return all;
   }
@@ -35,14 +38,18 @@ final class FromBinder {
       case FromItem.TableName table -> TableBinder.bind(table, outer);
       case FromItem.FunctionTable functions -> new FunctionTableBinder(lateral).bind(functions);
       case FromItem.Derived derived -> {
-        Output output = QueryBinder.typed(derived.query(), derived.lateral() ? lateral : outer).computed();
+        Output output =
+            QueryBinder.typed(derived.query(), derived.lateral() ? lateral : outer).computed();
         yield derived.alias() == null
             ? new Source(output.rel(), output.fields(), List.of())
             : Source.of(output, new QualifiedName(null, derived.alias().name()), derived.alias());
       }
       case FromItem.AliasedJoin aliased -> {
         Source join = bind(aliased.join(), lateral);
-        yield Source.of(new Output(join.rel(), join.fields()), new QualifiedName(null, aliased.alias().name()), aliased.alias());
+        yield Source.of(
+            new Output(join.rel(), join.fields()),
+            new QualifiedName(null, aliased.alias().name()),
+            aliased.alias());
       }
       case FromItem.Joined joined -> outer.findings().nested(() -> join(joined, lateral));
     };
@@ -52,9 +59,11 @@ final class FromBinder {
     Source left = bind(join.left(), lateral);
     Scope besideLeft = outer.inner(lateral.source().with(left, left.rel()), Clause.FROM);
     Source right = bind(join.right(), besideLeft);
-    if (besideLeft.level().isReferenced() && (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)) {
+    if (besideLeft.level().isReferenced()
+        && (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)) {
       throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE, "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
     }
     Source both = left.with(right, left.rel());
     return switch (join.criteria()) {
@@ -65,7 +74,11 @@ final class FromBinder {
       case FromItem.Using(List<String> columns) -> using(join.kind(), left, right, columns);
       case FromItem.Natural() -> {
         List<String> rightNames = right.fields().stream().map(Field::name).toList();
-        yield using(join.kind(), left, right, left.fields().stream().map(Field::name).filter(rightNames::contains).toList());
+        yield using(
+            join.kind(),
+            left,
+            right,
+            left.fields().stream().map(Field::name).filter(rightNames::contains).toList());
       }
     };
   }
@@ -85,12 +98,16 @@ final class FromBinder {
               switch (kind) {
                 case FULL -> Terms.coalesce(unified);
                 case RIGHT -> unified.get(1);
-                case INNER -> unified.get(0) == pair.get(0) || unified.get(1) != pair.get(1) ? unified.get(0) : pair.get(1);
+                case INNER ->
+                    unified.get(0) == pair.get(0) || unified.get(1) != pair.get(1)
+                        ? unified.get(0)
+                        : pair.get(1);
                 default -> unified.get(0);
               }));
     }
     Target.checkDistinct(columns);
-    Source both = left.with(right, new Rel.Join(kind, left.rel(), right.rel(), Terms.and(conditions)));
+    Source both =
+        left.with(right, new Rel.Join(kind, left.rel(), right.rel(), Terms.and(conditions)));
     both.fields().stream().filter(field -> !columns.contains(field.name())).forEach(fields::add);
     return new Source(both.rel(), fields, both.tables());
   }
@@ -102,6 +119,7 @@ final class FromBinder {
             () ->
                 new SqlException(
                     SqlState.UNDEFINED_COLUMN,
-                    "column \"%s\" specified in USING clause does not exist in %s table".formatted(name, sideName)));
+                    "column \"%s\" specified in USING clause does not exist in %s table"
+                        .formatted(name, sideName)));
   }
 }

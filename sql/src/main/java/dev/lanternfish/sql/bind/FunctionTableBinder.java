@@ -11,8 +11,8 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.QualifiedName;
-import dev.lanternfish.sql.syntax.Expression.Call;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.Expression.Call;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,7 +24,8 @@ import java.util.Set;
 /** Functions in FROM: those that read files, those that return sets, and plain ones. */
 final class FunctionTableBinder {
   private static final String READER_PREFIX = "read_";
-  private static final Set<String> READERS = Set.of("read_parquet", "read_csv", "read_json", "read_iceberg");
+  private static final Set<String> READERS =
+      Set.of("read_parquet", "read_csv", "read_json", "read_iceberg");
 
   private final Scope scope;
   private final Typing typing;
@@ -44,7 +45,9 @@ final class FunctionTableBinder {
     if (READERS.contains(first.name()) && alone) {
       output = files(first);
     } else if (!returnsSet(first) && alone) {
-      output = new Output(Rel.ONE_ROW, List.of(new Field(name, typing.typed(scope.bind(first))))).computed();
+      output =
+          new Output(Rel.ONE_ROW, List.of(new Field(name, typing.typed(scope.bind(first)))))
+              .computed();
     } else {
       output = generate(table, name);
     }
@@ -72,7 +75,9 @@ final class FunctionTableBinder {
     List<Variable> variables = new ArrayList<>();
     generators.forEach(generator -> variables.addAll(generator.variables()));
     // A function with one nameless result column gives it the table's name.
-    boolean nameless = variables.size() == 1 && variables.getFirst().name().equals(generators.getFirst().function());
+    boolean nameless =
+        variables.size() == 1
+            && variables.getFirst().name().equals(generators.getFirst().function());
     Variable ordinal = table.ordinality() ? new Variable("ordinality", SqlType.BIGINT) : null;
     Optional.ofNullable(ordinal).ifPresent(variables::add);
     return Output.of(new Rel.Generate(Rel.ONE_ROW, generators, ordinal, false), variables)
@@ -84,19 +89,26 @@ final class FunctionTableBinder {
     return new Rel.Generator(
         function,
         typing.arguments(arguments, signature.parameters()),
-        signature.columns().stream().map(column -> new Variable(column.name(), column.type())).toList());
+        signature.columns().stream()
+            .map(column -> new Variable(column.name(), column.type()))
+            .toList());
   }
 
   private Output files(Call call) {
     CallBinder.checkPlain(call);
     if (call.arguments().size() != 1) {
       throw new SqlException(
-          SqlState.UNDEFINED_FUNCTION, call.name() + " takes one path, and then options as name => value");
+          SqlState.UNDEFINED_FUNCTION,
+          call.name() + " takes one path, and then options as name => value");
     }
     String path = text(call.arguments().getFirst(), "the path of " + call.name());
     Map<String, String> options = new LinkedHashMap<>();
     call.named().forEach((name, value) -> options.put(name, text(value, "option " + name)));
-    return TableBinder.scan(scope.environment().catalog().files(call.name().substring(READER_PREFIX.length()), path, options));
+    return TableBinder.scan(
+        scope
+            .environment()
+            .catalog()
+            .files(call.name().substring(READER_PREFIX.length()), path, options));
   }
 
   /** The files decide the result's columns, so a parameter cannot name them. */

@@ -22,7 +22,11 @@ final class Generators {
   Variable add(String function, List<Term> arguments, SqlType type) {
     uses++;
     int depth =
-        arguments.stream().flatMap(Terms::inputs).mapToInt(input -> depths.getOrDefault(input, -1) + 1).max().orElse(0);
+        arguments.stream()
+            .flatMap(Terms::inputs)
+            .mapToInt(input -> depths.getOrDefault(input, -1) + 1)
+            .max()
+            .orElse(0);
     if (depth == byDepth.size()) {
       byDepth.add(new ArrayList<>());
     }
@@ -47,7 +51,8 @@ final class Generators {
     Term term = bind.get();
     if (uses > before) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + construct);
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "set-returning functions are not allowed in " + construct);
     }
     return term;
   }
@@ -57,7 +62,12 @@ final class Generators {
     for (List<Rel.Generator> step : byDepth) {
       List<Rel.Generator> functions =
           step.stream()
-              .map(call -> new Rel.Generator(call.function(), call.arguments().stream().map(overGroups).toList(), call.variables()))
+              .map(
+                  call ->
+                      new Rel.Generator(
+                          call.function(),
+                          call.arguments().stream().map(overGroups).toList(),
+                          call.variables()))
               .toList();
       rel = new Rel.Generate(rel, functions, null, false);
     }

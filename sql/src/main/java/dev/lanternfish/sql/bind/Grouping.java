@@ -42,7 +42,8 @@ final class Grouping {
   private int keyIndex(Term term) {
     if (!keys.contains(term)) {
       keys.add(term);
-      keyVariables.add(new Variable(term instanceof Variable column ? column.name() : "key", term.type()));
+      keyVariables.add(
+          new Variable(term instanceof Variable column ? column.name() : "key", term.type()));
     }
     return keys.indexOf(term);
   }
@@ -82,7 +83,8 @@ final class Grouping {
         mask = mask << 1 | (sets.get(i).contains(keys.indexOf(argument)) ? 0 : 1);
       }
       if (mask != 0) {
-        branches.addAll(List.of(Terms.compare("=", setIndex, Terms.integer(i)), Terms.integer(mask)));
+        branches.addAll(
+            List.of(Terms.compare("=", setIndex, Terms.integer(i)), Terms.integer(mask)));
       }
     }
     return Terms.choose(branches, Terms.integer(0));
@@ -130,7 +132,9 @@ final class Grouping {
 
   /** A whole select item is a key even if it is a constant. */
   Optional<Term> key(Term term) {
-    return keys.contains(term) ? Optional.of(keyVariables.get(keys.indexOf(term))) : Optional.empty();
+    return keys.contains(term)
+        ? Optional.of(keyVariables.get(keys.indexOf(term)))
+        : Optional.empty();
   }
 
   private static Map<Term, String> columnNames(Source source) {
@@ -139,7 +143,9 @@ final class Grouping {
       Terms.inputs(field.value()).forEach(input -> names.put(input, field.name()));
     }
     for (Source.Table table : source.tables()) {
-      table.fields().forEach(field -> names.put(field.value(), table.name().name() + "." + field.name()));
+      table
+          .fields()
+          .forEach(field -> names.put(field.value(), table.name().name() + "." + field.name()));
     }
     return names;
   }

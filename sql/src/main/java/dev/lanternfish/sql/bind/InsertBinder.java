@@ -39,12 +39,17 @@ final class InsertBinder {
   }
 
   /** Here each value takes its column's type, and need not agree with the other rows. */
-  private static Output values(Target target, List<String> names, QueryBody.ValuesList values, Scope scope) {
+  private static Output values(
+      Target target, List<String> names, QueryBody.ValuesList values, Scope scope) {
     List<ColumnDefinition> columns = target.inserted(names, QueryBinder.width(values));
-    List<Variable> variables = columns.stream().map(column -> new Variable(column.name(), column.type())).toList();
+    List<Variable> variables =
+        columns.stream().map(column -> new Variable(column.name(), column.type())).toList();
     List<List<Term>> rows = new ArrayList<>();
     for (List<Expression> row : values.rows()) {
-      rows.add(IntStream.range(0, row.size()).mapToObj(i -> target.value(columns.get(i), row.get(i), scope)).toList());
+      rows.add(
+          IntStream.range(0, row.size())
+              .mapToObj(i -> target.value(columns.get(i), row.get(i), scope))
+              .toList());
     }
     return Output.of(new Rel.Rows(variables, rows), variables);
   }

@@ -2,9 +2,8 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -12,8 +11,8 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,6 @@ import java.util.stream.IntStream;
 final class MergeBinder {
   private static final Term NO_ACTION = Terms.integer(0);
 
-  
   private final Target target;
   private final StoredRows rows;
   private final Source source;
@@ -41,10 +39,11 @@ final class MergeBinder {
   /** One part, with its own copy of the target and the source. */
   private MergeBinder(Change.Merge merge, Scope outer, boolean matched) {
     Findings findings = outer.findings();
-    
+
     this.target = Target.of(merge, outer.environment());
     this.rows = StoredRows.scan(target, merge);
-    this.source = StoredRows.repeatably(findings, () -> new FromBinder(outer).bind(List.of(merge.source())));
+    this.source =
+        StoredRows.repeatably(findings, () -> new FromBinder(outer).bind(List.of(merge.source())));
     Scope both = outer.inner(rows.source().with(source, rows.all()), Clause.JOIN);
     this.on = StoredRows.repeatably(findings, () -> both.condition(merge.on(), "JOIN/ON"));
     this.clauses = matched ? merge.matched() : merge.notMatched();
@@ -74,15 +73,20 @@ final class MergeBinder {
     if (queries.size() == 1) {
       return queries.getFirst();
     }
-    List<Variable> variables = queries.getFirst().outputs().stream().map(output -> new Variable("merged", output.type())).toList();
-    return new Query(new Rel.SetOperation(Rel.SetKind.UNION_ALL, queries, variables), List.copyOf(variables));
+    List<Variable> variables =
+        queries.getFirst().outputs().stream()
+            .map(output -> new Variable("merged", output.type()))
+            .toList();
+    return new Query(
+        new Rel.SetOperation(Rel.SetKind.UNION_ALL, queries, variables), List.copyOf(variables));
   }
 
   private Term chooseAction() {
     List<Term> branches = new ArrayList<>();
     for (int i = 0; i < clauses.size(); i++) {
       branches.add(scope.condition(clauses.get(i).condition(), "WHEN"));
-      branches.add(clauses.get(i).action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(i + 1));
+      branches.add(
+          clauses.get(i).action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(i + 1));
     }
     return Terms.choose(branches, NO_ACTION);
   }
@@ -92,27 +96,39 @@ final class MergeBinder {
   }
 
   private Rel acting(Rel input) {
-    return new Rel.Filter(new Rel.Compute(input, List.of(action)), Terms.compare("<>", action.variable(), NO_ACTION));
+    return new Rel.Filter(
+        new Rel.Compute(input, List.of(action)), Terms.compare("<>", action.variable(), NO_ACTION));
   }
 
   private Part insertedPart() {
     List<List<Term>> branches = emptyBranches();
     for (int i = 0; i < clauses.size(); i++) {
-      if (clauses.get(i).action() instanceof Change.InsertRow(List<String> names, List<Expression> written)) {
+      if (clauses.get(i).action()
+          instanceof Change.InsertRow(List<String> names, List<Expression> written)) {
         target.check(Privilege.INSERT);
         List<ColumnDefinition> columns = target.inserted(names, written.size());
         Scope inValues = scope.in(Clause.VALUES);
         List<Term> row =
-            target.row(columns, IntStream.range(0, written.size()).mapToObj(at -> target.value(columns.get(at), written.get(at), inValues)).toList());
+            target.row(
+                columns,
+                IntStream.range(0, written.size())
+                    .mapToObj(at -> target.value(columns.get(at), written.get(at), inValues))
+                    .toList());
         for (int column = 0; column < row.size(); column++) {
           branches.get(column).addAll(List.of(isAction(i), row.get(column)));
         }
       }
     }
     rows.checkReadable();
-    Rel inserted = acting(new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on)))));
-    List<Term> values = choose(branches, target.columns().stream().map(column -> Terms.nullOf(column.type())).toList());
-    return new Part(StoredRows.countByFile(inserted, Terms.text(null)), _ -> new Query(inserted, values));
+    Rel inserted =
+        acting(
+            new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on)))));
+    List<Term> values =
+        choose(
+            branches,
+            target.columns().stream().map(column -> Terms.nullOf(column.type())).toList());
+    return new Part(
+        StoredRows.countByFile(inserted, Terms.text(null)), _ -> new Query(inserted, values));
   }
 
   private Part matchedPart() {
@@ -124,7 +140,9 @@ final class MergeBinder {
         target.check(Privilege.UPDATE);
         target
             .assignments(update.assignments(), scope)
-            .forEach((column, value) -> branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
+            .forEach(
+                (column, value) ->
+                    branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
       } else if (clauses.get(i).action() instanceof Change.DeleteRow) {
         target.check(Privilege.DELETE);
         deleted.add(applies);
@@ -134,26 +152,43 @@ final class MergeBinder {
     Rel changed = acting(new Rel.Join(Rel.JoinKind.INNER, rows.all(), source.rel(), on));
     List<Term> values = choose(branches, rows.values());
     return new Part(
-        StoredRows.countByFile(changed, rows.file()), files -> new Query(survivors(files, Terms.or(deleted)), values));
+        StoredRows.countByFile(changed, rows.file()),
+        files -> new Query(survivors(files, Terms.or(deleted)), values));
   }
 
-  /** Each row of the files once, beside the one source row that changes it, unless that deletes it. */
+  /**
+   * Each row of the files once, beside the one source row that changes it, unless that deletes it.
+   */
   private Rel survivors(List<String> files, Term deleted) {
     Variable number = new Variable("row", SqlType.BIGINT);
     Assignment matched = Assignment.of("matched", Terms.TRUE);
     Rel rel =
-        new Rel.Join(Rel.JoinKind.LEFT, rows.numberedInFiles(files, number), new Rel.Compute(source.rel(), List.of(matched)), on);
+        new Rel.Join(
+            Rel.JoinKind.LEFT,
+            rows.numberedInFiles(files, number),
+            new Rel.Compute(source.rel(), List.of(matched)),
+            on);
     Term ifMatched = Terms.choose(List.of(matched.variable(), action.value()), NO_ACTION);
     rel = new Rel.Compute(rel, List.of(new Assignment(action.variable(), ifMatched)));
 
     // Pairs with an action come first, so a second one of them means a second change.
     Variable rank = new Variable("match", SqlType.BIGINT);
     List<Ordering> actingFirst = List.of(new Ordering(action.variable(), true, false));
-    rel = Windows.numbering(rel, "row_number", new Windows.Arrangement(List.of(rows.file(), number), actingFirst), rank);
-    Term twice = Terms.failure(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time", SqlType.BOOLEAN);
+    rel =
+        Windows.numbering(
+            rel,
+            "row_number",
+            new Windows.Arrangement(List.of(rows.file(), number), actingFirst),
+            rank);
+    Term twice =
+        Terms.failure(
+            SqlState.CARDINALITY_VIOLATION,
+            "MERGE command cannot affect row a second time",
+            SqlType.BOOLEAN);
     Term first = Terms.compare("=", rank, Terms.bigint(1));
     Term acts = Terms.compare("<>", action.variable(), NO_ACTION);
-    return new Rel.Filter(rel, Terms.choose(List.of(first, Terms.not(deleted), acts, twice), Terms.FALSE));
+    return new Rel.Filter(
+        rel, Terms.choose(List.of(first, Terms.not(deleted), acts, twice), Terms.FALSE));
   }
 
   private List<List<Term>> emptyBranches() {
@@ -161,6 +196,8 @@ final class MergeBinder {
   }
 
   private static List<Term> choose(List<List<Term>> branches, List<Term> otherwise) {
-    return IntStream.range(0, branches.size()).mapToObj(i -> Terms.choose(branches.get(i), otherwise.get(i))).toList();
+    return IntStream.range(0, branches.size())
+        .mapToObj(i -> Terms.choose(branches.get(i), otherwise.get(i)))
+        .toList();
   }
 }

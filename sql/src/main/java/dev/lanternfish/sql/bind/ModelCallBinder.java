@@ -11,8 +11,8 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.QualifiedName;
-import dev.lanternfish.sql.syntax.Expression.Call;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +30,8 @@ final class ModelCallBinder {
   private static final String SIMILARITY = "ai_similarity";
   private static final String COUNT_TOKENS = "ai_count_tokens";
   private static final Map<String, ModelFunction> FUNCTIONS =
-      Arrays.stream(ModelFunction.values()).collect(Collectors.toMap(ModelFunction::sqlName, function -> function));
+      Arrays.stream(ModelFunction.values())
+          .collect(Collectors.toMap(ModelFunction::sqlName, function -> function));
 
   private final Scope scope;
   private final Typing typing;
@@ -55,7 +56,8 @@ final class ModelCallBinder {
   Term bind(Call call) {
     for (String name : call.named().keySet()) {
       if (!name.equals(MODEL_ARGUMENT) || call.name().equals(ERROR)) {
-        throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
+        throw new SqlException(
+            SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
       }
     }
     ModelFunction function = FUNCTIONS.get(call.name());
@@ -64,7 +66,8 @@ final class ModelCallBinder {
     }
     CallBinder.checkPlain(call);
     if (function != null) {
-      List<Term> arguments = arguments(call, scope.bindAll(call.arguments()), function.parameterTypes());
+      List<Term> arguments =
+          arguments(call, scope.bindAll(call.arguments()), function.parameterTypes());
       return answer(function, model(call, function.modelKind()), arguments);
     }
     return switch (call.name()) {
@@ -80,7 +83,8 @@ final class ModelCallBinder {
       return first;
     }
     scope.findings().noteVolatileCall();
-    return new Term.ModelAnswer(function, model, arguments, sharesSample ? 1 : scope.findings().nextSample(first));
+    return new Term.ModelAnswer(
+        function, model, arguments, sharesSample ? 1 : scope.findings().nextSample(first));
   }
 
   private Term error(Call call) {
@@ -93,11 +97,13 @@ final class ModelCallBinder {
           : Terms.coalesce(value.arguments().stream().<Term>map(Term.ModelError::new).toList());
     }
     throw new SqlException(
-        SqlState.WRONG_OBJECT_TYPE, "the argument of ai_error must be a model call, as in ai_error(ai_summarize(body))");
+        SqlState.WRONG_OBJECT_TYPE,
+        "the argument of ai_error must be a model call, as in ai_error(ai_summarize(body))");
   }
 
   private Term similarity(Call call) {
-    List<Term> texts = arguments(call, scope.bindAll(call.arguments()), List.of(SqlType.TEXT, SqlType.TEXT));
+    List<Term> texts =
+        arguments(call, scope.bindAll(call.arguments()), List.of(SqlType.TEXT, SqlType.TEXT));
     Model model = model(call, Model.Kind.EMBEDDING);
     return typing.call(
         "cosine_similarity",
@@ -120,11 +126,23 @@ final class ModelCallBinder {
       throw new SqlException(SqlState.UNDEFINED_FUNCTION, "ai_agg takes a text and an instruction");
     }
     Term instruction = scope.bind(call.arguments().getLast());
-    Call collect = new Call(new QualifiedName(null, "array_agg"), List.of(), Map.of(), call.aggregation(), call.over());
+    Call collect =
+        new Call(
+            new QualifiedName(null, "array_agg"),
+            List.of(),
+            Map.of(),
+            call.aggregation(),
+            call.over());
     Term texts =
         new AggregateBinder(scope)
-            .bind(collect, call.arguments().subList(0, 1), value -> collectTexts(call, value, instruction));
-    return answer(ModelFunction.AGGREGATE, model(call, Model.Kind.CHAT), List.of(texts, typing.argument(instruction, SqlType.TEXT)));
+            .bind(
+                collect,
+                call.arguments().subList(0, 1),
+                value -> collectTexts(call, value, instruction));
+    return answer(
+        ModelFunction.AGGREGATE,
+        model(call, Model.Kind.CHAT),
+        List.of(texts, typing.argument(instruction, SqlType.TEXT)));
   }
 
   private Rel.AggregateValue collectTexts(Call call, Rel.AggregateValue value, Term instruction) {
@@ -149,7 +167,8 @@ final class ModelCallBinder {
   private List<Term> arguments(Call call, List<Term> arguments, List<SqlType> types) {
     boolean fits =
         arguments.size() == types.size()
-            && IntStream.range(0, types.size()).allMatch(i -> Casts.isImplicit(arguments.get(i).type(), types.get(i)));
+            && IntStream.range(0, types.size())
+                .allMatch(i -> Casts.isImplicit(arguments.get(i).type(), types.get(i)));
     if (!fits) {
       throw CallBinder.undefined(call.name(), arguments);
     }

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 /** A relation and its named columns. A literal or parameter among them may still lack a type. */
 record Output(Rel rel, List<Field> fields) {
   static Output of(Rel rel, List<Variable> variables) {
-    return new Output(rel, variables.stream().map(variable -> new Field(variable.name(), variable)).toList());
+    return new Output(
+        rel, variables.stream().map(variable -> new Field(variable.name(), variable)).toList());
   }
 
   List<Term> values() {
@@ -36,7 +37,9 @@ record Output(Rel rel, List<Field> fields) {
   Output withValues(List<? extends Term> values) {
     return new Output(
         rel,
-        IntStream.range(0, fields.size()).mapToObj(i -> new Field(fields.get(i).name(), values.get(i))).toList());
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> new Field(fields.get(i).name(), values.get(i)))
+            .toList());
   }
 
   /** With new names for its first columns. */

@@ -53,7 +53,8 @@ final class PredicateBinder {
     if (left.equals(bareNull) || right.equals(bareNull)) {
       return Terms.not(Terms.isNull(typing.typed(left.equals(bareNull) ? right : left)));
     }
-    List<Term> operands = typing.unify("IS DISTINCT FROM", typing.call("=", left, right).arguments());
+    List<Term> operands =
+        typing.unify("IS DISTINCT FROM", typing.call("=", left, right).arguments());
     return Terms.isDistinct(operands.get(0), operands.get(1));
   }
 
@@ -74,11 +75,13 @@ final class PredicateBinder {
   Term inList(Expression.InList in) {
     List<Term> operand = row(in.operand());
     List<List<Term>> candidates = in.candidates().stream().map(this::row).toList();
-    List<Term> all = Stream.concat(operand.stream(), candidates.stream().flatMap(List::stream)).toList();
+    List<Term> all =
+        Stream.concat(operand.stream(), candidates.stream().flatMap(List::stream)).toList();
     boolean single = operand.size() == 1 && all.size() == candidates.size() + 1;
     Optional<SqlType> common = single ? Casts.findCommonType(Terms.types(all)) : Optional.empty();
     if (candidates.size() == 1 || common.isEmpty()) {
-      return Terms.or(candidates.stream().map(candidate -> compare("=", again(operand), candidate)).toList());
+      return Terms.or(
+          candidates.stream().map(candidate -> compare("=", again(operand), candidate)).toList());
     }
     // The list takes the common type, and then the operand and the list choose an operator.
     Term sample = Terms.nullOf(common.get());
@@ -101,7 +104,9 @@ final class PredicateBinder {
     Term comparison = compare(notIn ? "=" : test.operator(), left, output.values());
     Term any =
         new Term.Subquery(
-            Term.Subquery.Kind.ANY, output.rel(), test.all() && !notIn ? Terms.not(comparison) : comparison);
+            Term.Subquery.Kind.ANY,
+            output.rel(),
+            test.all() && !notIn ? Terms.not(comparison) : comparison);
     return test.all() ? Terms.not(any) : any;
   }
 
@@ -109,7 +114,8 @@ final class PredicateBinder {
     Term left = scope.bind(test.left());
     Term array = scope.bind(test.array());
     if (!Terms.isUntyped(array) && array.type().kind() != Kind.ARRAY) {
-      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
     Term element = Terms.isUntyped(array) ? array : Terms.nullOf(array.type().elementType());
     List<SqlType> types = typing.resolve(test.operator(), List.of(left, element)).parameters();
@@ -124,7 +130,10 @@ final class PredicateBinder {
     if (infix.right() instanceof Expression.ScalarQuery scalar) {
       Output output = QueryBinder.typed(scalar.query(), scope);
       checkWidth(left, output);
-      return new Term.Subquery(Term.Subquery.Kind.SCALAR, output.rel(), compare(infix.operator(), left, output.values()));
+      return new Term.Subquery(
+          Term.Subquery.Kind.SCALAR,
+          output.rel(),
+          compare(infix.operator(), left, output.values()));
     }
     return compare(infix.operator(), left, row(infix.right()));
   }
@@ -137,7 +146,8 @@ final class PredicateBinder {
   }
 
   private Term compare(String operator, List<Term> left, List<Term> right) {
-    List<Term> each = pairs(left, right, (a, b) -> typing.condition(typing.call(operator, a, b), "a comparison"));
+    List<Term> each =
+        pairs(left, right, (a, b) -> typing.condition(typing.call(operator, a, b), "a comparison"));
     if (each.size() == 1 || operator.equals("=")) {
       return Terms.and(each);
     }
@@ -151,7 +161,9 @@ final class PredicateBinder {
     // The first pair that is not equal decides.
     Term result = each.getLast();
     for (int i = each.size() - 2; i >= 0; i--) {
-      Term equal = typing.call("=", scope.findings().repeated(left.get(i)), scope.findings().repeated(right.get(i)));
+      Term equal =
+          typing.call(
+              "=", scope.findings().repeated(left.get(i)), scope.findings().repeated(right.get(i)));
       Term decided = typing.call(operator.substring(0, 1), left.get(i), right.get(i));
       result = Terms.or(List.of(decided, Terms.and(List.of(equal, result))));
     }
@@ -162,12 +174,15 @@ final class PredicateBinder {
     if (left.size() != right.size()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
     }
-    return IntStream.range(0, left.size()).mapToObj(i -> combine.apply(left.get(i), right.get(i))).toList();
+    return IntStream.range(0, left.size())
+        .mapToObj(i -> combine.apply(left.get(i), right.get(i)))
+        .toList();
   }
 
   /** A row's fields, or a single value as a row of one. */
   private List<Term> row(Expression expression) {
-    return scope.bindAll(expression instanceof Expression.Row row ? row.fields() : List.of(expression));
+    return scope.bindAll(
+        expression instanceof Expression.Row row ? row.fields() : List.of(expression));
   }
 
   private List<Term> again(List<Term> terms) {

@@ -35,7 +35,8 @@ final class QueryBinder {
     return switch (query.body()) {
       case QueryBody.Select select -> SelectBinder.bind(select, query, scope);
       case QueryBody.ValuesList values -> ordered(values(values, scope), query, scope);
-      case QueryBody.SetOperation operation -> ordered(setOperation(operation, scope), query, scope);
+      case QueryBody.SetOperation operation ->
+          ordered(setOperation(operation, scope), query, scope);
       case QueryExpression inner -> ordered(bind(inner, scope), query, scope);
     };
   }
@@ -44,7 +45,8 @@ final class QueryBinder {
     Scope scope = outer.inner(new Source(output.rel(), output.fields(), List.of()), Clause.VALUES);
     SelectList list = new SelectList(scope, output.fields());
     ResultBinder result = new ResultBinder(list, query, scope);
-    if (query.body() instanceof QueryBody.SetOperation && list.values().size() > output.fields().size()) {
+    if (query.body() instanceof QueryBody.SetOperation
+        && list.values().size() > output.fields().size()) {
       throw SqlException.unsupported("ordering a set operation by anything but its result columns");
     }
     return result.finish(output.rel(), list.values());
@@ -56,10 +58,12 @@ final class QueryBinder {
     List<Variable> variables = new ArrayList<>();
     for (int column = 0; column < width(values); column++) {
       int index = column;
-      SqlType type = Casts.commonType("VALUES", rows.stream().map(row -> row.get(index).type()).toList());
+      SqlType type =
+          Casts.commonType("VALUES", rows.stream().map(row -> row.get(index).type()).toList());
       variables.add(new Variable("column" + (column + 1), type));
     }
-    List<List<Term>> cast = rows.stream().map(row -> castAll(row, variables, scope.typing())).toList();
+    List<List<Term>> cast =
+        rows.stream().map(row -> castAll(row, variables, scope.typing())).toList();
     return Output.of(new Rel.Rows(variables, cast), variables);
   }
 
@@ -80,10 +84,12 @@ final class QueryBinder {
     for (QueryBody operand : operation.operands()) {
       Output next = bind(QueryExpression.of(operand), scope);
       if (!branches.isEmpty()) {
-        List<Variable> wider = commonColumns(construct, branches.getLast(), branches.getFirst().names(), next);
+        List<Variable> wider =
+            commonColumns(construct, branches.getLast(), branches.getFirst().names(), next);
         if (branches.size() > 1 && !Terms.types(wider).equals(Terms.types(variables))) {
           // Duplicates so far are judged in the types so far.
-          branches = new ArrayList<>(List.of(combine(operation.kind(), branches, variables, typing)));
+          branches =
+              new ArrayList<>(List.of(combine(operation.kind(), branches, variables, typing)));
         }
         variables = wider;
         branches.set(branches.size() - 1, castColumns(branches.getLast(), variables, typing));
@@ -94,9 +100,12 @@ final class QueryBinder {
     return combine(operation.kind(), branches, variables, typing);
   }
 
-  private static List<Variable> commonColumns(String construct, Output left, List<String> names, Output right) {
+  private static List<Variable> commonColumns(
+      String construct, Output left, List<String> names, Output right) {
     if (left.fields().size() != right.fields().size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "each " + construct + " query must have the same number of columns");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "each " + construct + " query must have the same number of columns");
     }
     List<Variable> variables = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
@@ -106,11 +115,14 @@ final class QueryBinder {
     return variables;
   }
 
-  private static Output combine(Rel.SetKind kind, List<Output> branches, List<Variable> variables, Typing typing) {
+  private static Output combine(
+      Rel.SetKind kind, List<Output> branches, List<Variable> variables, Typing typing) {
     if (kind != Rel.SetKind.UNION_ALL) {
       variables.forEach(typing::key);
     }
-    return Output.of(new Rel.SetOperation(kind, branches.stream().map(Output::query).toList(), variables), variables);
+    return Output.of(
+        new Rel.SetOperation(kind, branches.stream().map(Output::query).toList(), variables),
+        variables);
   }
 
   private static Output castColumns(Output output, List<Variable> variables, Typing typing) {

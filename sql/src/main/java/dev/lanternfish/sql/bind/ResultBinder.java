@@ -4,8 +4,8 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -39,14 +39,21 @@ final class ResultBinder {
     this.typing = scope.typing();
     this.names = list.names();
     this.limits = query.limits();
-    query.orderBy().forEach(item -> orderBy.add(new SortColumn(list.sortColumn(item.value(), "ORDER BY"), item)));
+    query
+        .orderBy()
+        .forEach(
+            item -> orderBy.add(new SortColumn(list.sortColumn(item.value(), "ORDER BY"), item)));
     if (query.body() instanceof QueryBody.Select select) {
       select.distinctOn().forEach(key -> distinctOn.add(list.sortColumn(key, "DISTINCT ON")));
     }
-    this.distinct = query.body() instanceof QueryBody.Select select && select.distinct() && distinctOn.isEmpty();
+    this.distinct =
+        query.body() instanceof QueryBody.Select select
+            && select.distinct()
+            && distinctOn.isEmpty();
     if (distinct && list.values().size() > names.size()) {
       throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     for (int i = 0; distinct && i < names.size(); i++) {
       list.asKey(i, scope);
@@ -59,7 +66,8 @@ final class ResultBinder {
     int keys = Math.min(Set.copyOf(distinctOn).size(), sorted.size());
     if (!distinctOn.containsAll(sorted.subList(0, keys))) {
       throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
   }
 
@@ -69,14 +77,20 @@ final class ResultBinder {
     Rel rel = computeKeys(input, values);
     List<Ordering> order = new ArrayList<>();
     for (SortColumn column : orderBy) {
-      order.add(new Ordering(values.get(column.index()), column.item().descending(), column.item().nullsFirst()));
+      order.add(
+          new Ordering(
+              values.get(column.index()), column.item().descending(), column.item().nullsFirst()));
     }
     if (!distinctOn.isEmpty()) {
       List<Term> keys = distinctOn.stream().map(values::get).distinct().toList();
-      List<Ordering> rest = breakTies(order, values).stream().filter(key -> !keys.contains(key.value())).toList();
+      List<Ordering> rest =
+          breakTies(order, values).stream().filter(key -> !keys.contains(key.value())).toList();
       rel = Windows.firstOfEach(rel, new Windows.Arrangement(keys, rest));
     }
-    List<Field> fields = IntStream.range(0, names.size()).mapToObj(i -> new Field(names.get(i), values.get(i))).toList();
+    List<Field> fields =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> new Field(names.get(i), values.get(i)))
+            .toList();
     return new Output(limit(rel, order, values), fields);
   }
 
@@ -94,20 +108,29 @@ final class ResultBinder {
     if (assignments.isEmpty()) {
       return input;
     }
-    return distinct ? new Rel.Aggregate(input, assignments, List.of()) : new Rel.Compute(input, assignments);
+    return distinct
+        ? new Rel.Aggregate(input, assignments, List.of())
+        : new Rel.Compute(input, assignments);
   }
 
   private Rel limit(Rel input, List<Ordering> order, List<Term> values) {
-    long offset = count(limits.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE).orElse(0L);
-    long count = count(limits.count(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE).orElse(Long.MAX_VALUE);
+    long offset =
+        count(limits.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
+            .orElse(0L);
+    long count =
+        count(limits.count(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
+            .orElse(Long.MAX_VALUE);
     Rel rel = input;
     if (limits.withTies() && order.isEmpty()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
     }
     if (limits.withTies() && count > 0) {
       Variable rank = new Variable("rank", SqlType.BIGINT);
       rel = Windows.numbering(rel, "rank", new Windows.Arrangement(List.of(), order), rank);
-      rel = new Rel.Filter(rel, Terms.compare("<=", rank, Terms.bigint(LongMath.saturatedAdd(offset, count))));
+      rel =
+          new Rel.Filter(
+              rel, Terms.compare("<=", rank, Terms.bigint(LongMath.saturatedAdd(offset, count))));
       count = Long.MAX_VALUE;
     }
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
@@ -124,7 +147,9 @@ final class ResultBinder {
     }
     List<Term> sorted = order.stream().map(Ordering::value).toList();
     return Terms.concat(
-        order, typing.tieBreakers(values.stream().flatMap(Terms::inputs).filter(input -> !sorted.contains(input))));
+        order,
+        typing.tieBreakers(
+            values.stream().flatMap(Terms::inputs).filter(input -> !sorted.contains(input))));
   }
 
   private Optional<Long> count(@Nullable Expression written, String clause, SqlState ifNegative) {

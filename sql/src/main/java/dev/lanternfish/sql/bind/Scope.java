@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
@@ -8,10 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** The columns that an expression can see, from its own query outwards. */
-record Scope(Environment environment, @Nullable Scope outer, Source source, Level level, Clause clause) {
+record Scope(
+    Environment environment, @Nullable Scope outer, Source source, Level level, Clause clause) {
   static Scope root(Environment environment) {
     return new Scope(environment, null, Source.NONE, new Level(Map.of()), Clause.VALUES);
   }
@@ -83,11 +85,14 @@ record Scope(Environment environment, @Nullable Scope outer, Source source, Leve
   /** The columns that {@code *} or {@code table.*} stands for. */
   List<Field> star(List<String> qualifier) {
     if (qualifier.isEmpty() && source == Source.NONE) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     Scope owner = qualifier.isEmpty() ? this : owner(qualifier);
     List<Field> fields =
-        qualifier.isEmpty() ? source.fields() : owner.source.table(qualifier).orElseThrow().fields();
+        qualifier.isEmpty()
+            ? source.fields()
+            : owner.source.table(qualifier).orElseThrow().fields();
     return fields.stream().map(field -> new Field(field.name(), read(field, owner))).toList();
   }
 
@@ -98,7 +103,8 @@ record Scope(Environment environment, @Nullable Scope outer, Source source, Leve
       }
     }
     throw new SqlException(
-        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+        SqlState.UNDEFINED_TABLE,
+        "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
   }
 
   private Term read(Field field, Scope owner) {

@@ -26,14 +26,18 @@ final class SelectBinder {
     Map<Expression, Term> keys = new HashMap<>();
     for (List<Expression> set : select.groupBy().sets()) {
       grouping.addSet(
-          set.stream().map(key -> keys.computeIfAbsent(key, list::groupKey)).toList(), select.groupBy().distinct());
+          set.stream().map(key -> keys.computeIfAbsent(key, list::groupKey)).toList(),
+          select.groupBy().distinct());
     }
     list.bindRest();
     Rel rel = source.rel();
     if (select.where() != null) {
       rel = new Rel.Filter(rel, scope.in(Clause.WHERE).condition(select.where(), "WHERE"));
     }
-    Term having = select.having() == null ? null : scope.in(Clause.HAVING).condition(select.having(), "HAVING");
+    Term having =
+        select.having() == null
+            ? null
+            : scope.in(Clause.HAVING).condition(select.having(), "HAVING");
     if (having != null && select.groupBy().sets().isEmpty()) {
       grouping.addSet(List.of(), false);
     }
@@ -41,7 +45,9 @@ final class SelectBinder {
 
     UnaryOperator<Term> overGroups = grouping.overGroups(source);
     List<Term> values =
-        list.values().stream().map(value -> grouping.key(value).orElseGet(() -> overGroups.apply(value))).toList();
+        list.values().stream()
+            .map(value -> grouping.key(value).orElseGet(() -> overGroups.apply(value)))
+            .toList();
     rel = grouping.apply(level.generators(Clause.GROUP_BY).apply(rel, UnaryOperator.identity()));
     if (having != null) {
       rel = new Rel.Filter(rel, overGroups.apply(having));
@@ -50,7 +56,11 @@ final class SelectBinder {
     List<Term> belowWindows =
         values.stream()
             .flatMap(Terms::inputs)
-            .filter(input -> input instanceof Variable && !level.windows().defines(input) && !generators.defines(input))
+            .filter(
+                input ->
+                    input instanceof Variable
+                        && !level.windows().defines(input)
+                        && !generators.defines(input))
             .toList();
     rel = level.windows().apply(rel, overGroups, belowWindows, scope.environment());
     return result.finish(generators.apply(rel, overGroups), values);

@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -10,7 +12,6 @@ import dev.lanternfish.sql.syntax.QueryBody;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A query's result columns, followed by the hidden ones that only ORDER BY or DISTINCT ON needs.
@@ -35,7 +36,8 @@ final class SelectList {
       if (item.value() instanceof Expression.Star star) {
         scope.star(star.qualifier()).forEach(field -> list.add(field.name(), null, field.value()));
       } else {
-        list.add(item.alias() == null ? ColumnNames.of(item.value()) : item.alias(), item.value(), null);
+        list.add(
+            item.alias() == null ? ColumnNames.of(item.value()) : item.alias(), item.value(), null);
       }
     }
     return list;
@@ -95,20 +97,24 @@ final class SelectList {
 
   private int resultColumn(Expression key, String clause, Scope place) {
     return switch (key) {
-      case Expression.NumberLiteral _, Expression.UntypedLiteral _, Expression.BooleanLiteral _ -> position(key, clause);
-      case Expression.ColumnName(List<String> parts) when parts.size() == 1 -> named(parts.getFirst(), clause, place);
+      case Expression.NumberLiteral _, Expression.UntypedLiteral _, Expression.BooleanLiteral _ ->
+          position(key, clause);
+      case Expression.ColumnName(List<String> parts) when parts.size() == 1 ->
+          named(parts.getFirst(), clause, place);
       default -> written.indexOf(key);
     };
   }
 
   private int position(Expression constant, String clause) {
-    Integer position = constant instanceof Expression.NumberLiteral(String text) ? Ints.tryParse(text) : null;
+    Integer position =
+        constant instanceof Expression.NumberLiteral(String text) ? Ints.tryParse(text) : null;
     if (position == null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
     }
     if (position < 1 || position > names.size()) {
       throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
+          SqlState.INVALID_COLUMN_REFERENCE,
+          clause + " position " + position + " is not in select list");
     }
     return position - 1;
   }
@@ -117,7 +123,8 @@ final class SelectList {
     int first = names.indexOf(name);
     for (int i = first + 1; first >= 0 && i < names.size(); i++) {
       if (names.get(i).equals(name) && !term(i, place).equals(term(first, place))) {
-        throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
+        throw new SqlException(
+            SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
       }
     }
     return first;

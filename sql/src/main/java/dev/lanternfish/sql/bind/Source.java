@@ -28,7 +28,9 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
 
   static Source of(Output output, QualifiedName name, FromItem.@Nullable Alias alias) {
     List<Field> fields =
-        alias == null ? output.fields() : output.renamed(alias.name(), alias.columnNames()).fields();
+        alias == null
+            ? output.fields()
+            : output.renamed(alias.name(), alias.columnNames()).fields();
     QualifiedName visible = alias == null ? name : new QualifiedName(null, alias.name());
     return new Source(output.rel(), fields, List.of(new Table(visible, fields)));
   }
@@ -38,14 +40,17 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
     for (Table added : right.tables) {
       for (Table table : tables) {
         boolean bothStored = table.name().schema() != null && added.name().schema() != null;
-        if (bothStored ? table.name().equals(added.name()) : table.isNamed(List.of(added.name().name()))) {
+        if (bothStored
+            ? table.name().equals(added.name())
+            : table.isNamed(List.of(added.name().name()))) {
           throw new SqlException(
               SqlState.DUPLICATE_ALIAS,
               "table name \"" + added.name().name() + "\" specified more than once");
         }
       }
     }
-    return new Source(joined, Terms.concat(fields, right.fields), Terms.concat(tables, right.tables));
+    return new Source(
+        joined, Terms.concat(fields, right.fields), Terms.concat(tables, right.tables));
   }
 
   Optional<Table> table(List<String> qualifier) {

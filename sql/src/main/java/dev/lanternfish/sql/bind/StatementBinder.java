@@ -23,16 +23,23 @@ public final class StatementBinder {
   private StatementBinder() {}
 
   public static Description describe(
-      CatalogView catalog, StatementContext context, DataStatement statement, List<SqlType> declared) {
+      CatalogView catalog,
+      StatementContext context,
+      DataStatement statement,
+      List<SqlType> declared) {
     Parameters.Inferred parameters = new Parameters.Inferred(declared);
-    BoundStatement bound = bind(statement, Environment.start(catalog, context, parameters, Set.of()));
+    BoundStatement bound =
+        bind(statement, Environment.start(catalog, context, parameters, Set.of()));
     boolean hasRows = statement instanceof DataStatement.Query;
     return new Description(
         parameters.types(), hasRows ? ((BoundStatement.Rows) bound).columns() : List.of());
   }
 
   public static BoundStatement bind(
-      CatalogView catalog, StatementContext context, DataStatement statement, List<Expr.Constant> values) {
+      CatalogView catalog,
+      StatementContext context,
+      DataStatement statement,
+      List<Expr.Constant> values) {
     Parameters parameters = new Parameters.Given(values);
     Environment first = Environment.start(catalog, context, parameters, Set.of());
     BoundStatement bound = bind(statement, first);
@@ -49,7 +56,8 @@ public final class StatementBinder {
     return InsertBinder.append(new Target(plain(catalog, context), table), input.names(), input);
   }
 
-  public static void checkDefault(CatalogView catalog, StatementContext context, ColumnDefinition column) {
+  public static void checkDefault(
+      CatalogView catalog, StatementContext context, ColumnDefinition column) {
     Target.defaultValue(plain(catalog, context), column);
   }
 
@@ -81,7 +89,9 @@ public final class StatementBinder {
 
   private static BoundStatement rows(Output output, Environment environment) {
     List<Column> columns =
-        output.fields().stream().map(field -> new Column(field.name(), field.value().type())).toList();
+        output.fields().stream()
+            .map(field -> new Column(field.name(), field.value().type()))
+            .toList();
     return new BoundStatement.Rows(output.query(), columns, environment.findings().relations());
   }
 }

@@ -27,8 +27,11 @@ record StoredRows(Target target, Source source, List<Term> values, Variable file
     Variable file = new Variable("file", SqlType.TEXT);
     Rel withFile =
         new Rel.Scan(
-            scan.source(), Terms.concat(scan.variables(), List.of(file)), Terms.concat(scan.positions(), List.of(Scan.FILE_PATH)));
-    Source source = Source.of(columns.over(withFile), target.table().name(), change.target().alias());
+            scan.source(),
+            Terms.concat(scan.variables(), List.of(file)),
+            Terms.concat(scan.positions(), List.of(Scan.FILE_PATH)));
+    Source source =
+        Source.of(columns.over(withFile), target.table().name(), change.target().alias());
     return new StoredRows(target, source, columns.values(), file);
   }
 
@@ -38,12 +41,15 @@ record StoredRows(Target target, Source source, List<Term> values, Variable file
 
   Rel inFiles(List<String> files) {
     List<Term> operands = Terms.concat(List.of(file), files.stream().map(Terms::text).toList());
-    return new Rel.Filter(all(), files.isEmpty() ? Terms.FALSE : new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN));
+    return new Rel.Filter(
+        all(),
+        files.isEmpty() ? Terms.FALSE : new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN));
   }
 
   /** The rows of those files, where the file and {@code number} together identify each. */
   Rel numberedInFiles(List<String> files, Variable number) {
-    return Windows.numbering(inFiles(files), "row_number", new Windows.Arrangement(List.of(file), List.of()), number);
+    return Windows.numbering(
+        inFiles(files), "row_number", new Windows.Arrangement(List.of(file), List.of()), number);
   }
 
   /** Changing rows by what they hold would reveal it, so that takes the right to read them. */
@@ -57,11 +63,16 @@ record StoredRows(Target target, Source source, List<Term> values, Variable file
   static Query countByFile(Rel changed, Term file) {
     Assignment key = Assignment.of("file", file);
     Variable rows = new Variable("rows", SqlType.BIGINT);
-    Rel.AggregateValue count = new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());
-    return new Query(new Rel.Aggregate(changed, List.of(key), List.of(count)), List.of(key.variable(), rows));
+    Rel.AggregateValue count =
+        new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());
+    return new Query(
+        new Rel.Aggregate(changed, List.of(key), List.of(count)), List.of(key.variable(), rows));
   }
 
-  /** Binds what chooses the rows to change. It runs once to find the files, and again to rewrite them. */
+  /**
+   * Binds what chooses the rows to change. It runs once to find the files, and again to rewrite
+   * them.
+   */
   static <T> T repeatably(Findings findings, Supplier<T> bind) {
     int before = findings.volatileCalls();
     T bound = bind.get();

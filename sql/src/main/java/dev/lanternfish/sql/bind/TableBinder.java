@@ -20,7 +20,8 @@ final class TableBinder {
   static Source bind(FromItem.TableName table, Scope scope) {
     Environment environment = scope.environment();
     environment.findings().countSource();
-    CommonTable common = table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
+    CommonTable common =
+        table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
     if (common != null) {
       return Source.of(common.use(environment.findings()).computed(), table.name(), table.alias());
     }
@@ -39,7 +40,10 @@ final class TableBinder {
         environment
             .catalog()
             .relation(name)
-            .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     if (!environment.stored()) {
       environment.findings().relations().add(relation.name());
     }
@@ -47,12 +51,19 @@ final class TableBinder {
   }
 
   static Output scan(ScanSource source) {
-    List<Variable> variables = source.columns().stream().map(column -> new Variable(column.name(), column.type())).toList();
-    return Output.of(new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()), variables);
+    List<Variable> variables =
+        source.columns().stream()
+            .map(column -> new Variable(column.name(), column.type()))
+            .toList();
+    return Output.of(
+        new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
+        variables);
   }
 
   private static Output expand(Relation.View view, Environment environment) {
-    Scope inside = Scope.root(environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
+    Scope inside =
+        Scope.root(
+            environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
     return QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
         .renamed(view.name().name(), view.columnNames())
         .computed();

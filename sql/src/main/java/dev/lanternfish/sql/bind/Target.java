@@ -26,7 +26,8 @@ record Target(Environment environment, Relation.Table table) {
     if (relation instanceof Relation.Table table && table.source() instanceof ScanSource.Table) {
       return new Target(environment, table);
     }
-    throw SqlException.unsupported("changing view or system table \"" + relation.name().name() + "\"");
+    throw SqlException.unsupported(
+        "changing view or system table \"" + relation.name().name() + "\"");
   }
 
   void check(Privilege privilege) {
@@ -45,18 +46,22 @@ record Target(Environment environment, Relation.Table table) {
             () ->
                 new SqlException(
                     SqlState.UNDEFINED_COLUMN,
-                    "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name().name())));
+                    "column \"%s\" of relation \"%s\" does not exist"
+                        .formatted(name, table.name().name())));
   }
 
   /** The columns that an INSERT with this column list and this many values fills. */
   List<ColumnDefinition> inserted(List<String> names, int values) {
-    List<ColumnDefinition> named = names.isEmpty() ? columns() : names.stream().map(this::column).toList();
+    List<ColumnDefinition> named =
+        names.isEmpty() ? columns() : names.stream().map(this::column).toList();
     checkDistinct(names);
     if (values > named.size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
     }
     if (values < names.size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
     return named.subList(0, values);
   }
@@ -65,7 +70,8 @@ record Target(Environment environment, Relation.Table table) {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
       if (!seen.add(name)) {
-        throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
       }
     }
   }
@@ -82,7 +88,12 @@ record Target(Environment environment, Relation.Table table) {
     List<Term> row = new ArrayList<>();
     for (ColumnDefinition column : columns()) {
       int index = given.indexOf(column);
-      row.add(checked(column, index < 0 ? defaultValue(environment, column) : assign(environment, column, values.get(index))));
+      row.add(
+          checked(
+              column,
+              index < 0
+                  ? defaultValue(environment, column)
+                  : assign(environment, column, values.get(index))));
     }
     return row;
   }
@@ -92,8 +103,11 @@ record Target(Environment environment, Relation.Table table) {
     Map<ColumnDefinition, Term> values = new HashMap<>();
     for (Change.SetClause clause : clauses) {
       ColumnDefinition column = column(clause.column());
-      if (values.put(column, checked(column, value(column, clause.value(), scope.in(Clause.ASSIGNMENT)))) != null) {
-        throw new SqlException(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+      if (values.put(
+              column, checked(column, value(column, clause.value(), scope.in(Clause.ASSIGNMENT))))
+          != null) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
     }
     return values;
@@ -106,14 +120,17 @@ record Target(Environment environment, Relation.Table table) {
     String message =
         "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
             .formatted(column.name(), table.name().name());
-    return Terms.coalesce(List.of(value, Terms.failure(SqlState.NOT_NULL_VIOLATION, message, column.type())));
+    return Terms.coalesce(
+        List.of(value, Terms.failure(SqlState.NOT_NULL_VIOLATION, message, column.type())));
   }
 
   static Term defaultValue(Environment environment, ColumnDefinition column) {
     if (column.defaultSql() == null) {
       return Terms.nullOf(column.type());
     }
-    Scope scope = Scope.root(environment.forStoredText(environment.catalog(), Parameters.NONE)).in(Clause.DEFAULT);
+    Scope scope =
+        Scope.root(environment.forStoredText(environment.catalog(), Parameters.NONE))
+            .in(Clause.DEFAULT);
     Term value = scope.bind(StatementParser.parseExpression(column.defaultSql()));
     if (Terms.inputs(value).findAny().isPresent()) {
       throw SqlException.unsupported("a subquery in a DEFAULT expression");

@@ -58,7 +58,9 @@ final class Typing {
   }
 
   List<Term> arguments(List<Term> terms, List<SqlType> types) {
-    return IntStream.range(0, terms.size()).mapToObj(i -> argument(terms.get(i), types.get(i))).toList();
+    return IntStream.range(0, terms.size())
+        .mapToObj(i -> argument(terms.get(i), types.get(i)))
+        .toList();
   }
 
   /** A literal or parameter that nothing has given a type is text. */
@@ -99,7 +101,8 @@ final class Typing {
   }
 
   Term call(Signature signature, List<Term> arguments) {
-    return new Term.Call(signature.name(), arguments(arguments, signature.parameters()), signature.result());
+    return new Term.Call(
+        signature.name(), arguments(arguments, signature.parameters()), signature.result());
   }
 
   /** A term that rows are sorted or grouped by. */

@@ -19,13 +19,14 @@ import java.util.function.Function;
 
 /** UPDATE and DELETE, as queries for the new contents of the files that they touch. */
 final class UpdateBinder {
-  
+
   private final StoredRows rows;
   private final Source others;
   private final Scope scope;
   private final Term where;
 
-  private UpdateBinder(Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
+  private UpdateBinder(
+      Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
     Scope outer = CommonTable.define(change.with(), root.with(root.environment().madeRepeatable()));
     Target target = Target.of(change, outer.environment());
     target.check(privilege);
@@ -36,13 +37,16 @@ final class UpdateBinder {
   }
 
   static BoundStatement update(Change.Update update, Scope root) {
-    UpdateBinder binder = new UpdateBinder(update, update.from(), update.where(), root, Privilege.UPDATE);
-    Map<ColumnDefinition, Term> assigned = binder.rows.target().assignments(update.assignments(), binder.scope);
+    UpdateBinder binder =
+        new UpdateBinder(update, update.from(), update.where(), root, Privilege.UPDATE);
+    Map<ColumnDefinition, Term> assigned =
+        binder.rows.target().assignments(update.assignments(), binder.scope);
     return binder.rewrite(files -> binder.updated(files, assigned));
   }
 
   static BoundStatement delete(Change.Delete delete, Scope root) {
-    UpdateBinder binder = new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
+    UpdateBinder binder =
+        new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
     return binder.rewrite(binder::remaining);
   }
 
@@ -82,11 +86,15 @@ final class UpdateBinder {
     return new Query(rel, values);
   }
 
-  /** As in PostgreSQL, a row that matches several rows of FROM takes its values from one of them. */
+  /**
+   * As in PostgreSQL, a row that matches several rows of FROM takes its values from one of them.
+   */
   private Rel withOneMatch(List<String> files, Variable matched) {
     Variable number = new Variable("row", SqlType.BIGINT);
     Rel marked = new Rel.Compute(others.rel(), List.of(new Assignment(matched, Terms.TRUE)));
-    Rel joined = new Rel.Join(Rel.JoinKind.LEFT, rows.numberedInFiles(files, number), marked, where);
-    return Windows.firstOfEach(joined, new Windows.Arrangement(List.of(rows.file(), number), List.of()));
+    Rel joined =
+        new Rel.Join(Rel.JoinKind.LEFT, rows.numberedInFiles(files, number), marked, where);
+    return Windows.firstOfEach(
+        joined, new Windows.Arrangement(List.of(rows.file(), number), List.of()));
   }
 }

@@ -1,20 +1,21 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Unit;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.SortItem;
 import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.ArrayList;
 import java.util.List;
-import static java.util.Objects.requireNonNull;
 
 /** What follows OVER: named windows, partitions, order and frames. */
 final class WindowBinder {
@@ -30,20 +31,25 @@ final class WindowBinder {
 
   Term bind(Rel.AggregateValue call, WindowSpecification over) {
     if (place != Clause.SELECT) {
-      throw place.refuse(place == Clause.AGGREGATE ? SqlState.GROUPING_ERROR : SqlState.WINDOWING_ERROR, "window functions");
+      throw place.refuse(
+          place == Clause.AGGREGATE ? SqlState.GROUPING_ERROR : SqlState.WINDOWING_ERROR,
+          "window functions");
     }
     WindowSpecification window = resolve(over, List.copyOf(scope.level().namedWindows().keySet()));
     List<Term> partitionBy = scope.bindAll(window.partitionBy()).stream().map(typing::key).toList();
     List<Ordering> orderBy = new ArrayList<>();
     for (SortItem item : window.orderBy()) {
-      orderBy.add(new Ordering(typing.key(scope.bind(item.value())), item.descending(), item.nullsFirst()));
+      orderBy.add(
+          new Ordering(typing.key(scope.bind(item.value())), item.descending(), item.nullsFirst()));
     }
     Rel.Frame frame = window.frame() == null ? Rel.Frame.DEFAULT : frame(window.frame(), orderBy);
     Windows.Arrangement arrangement = new Windows.Arrangement(partitionBy, orderBy);
     return scope
         .level()
         .windows()
-        .add(new Windows.Call(arrangement, call.function(), call.arguments(), call.filter(), frame), call.variable().type());
+        .add(
+            new Windows.Call(arrangement, call.function(), call.arguments(), call.filter(), frame),
+            call.variable().type());
   }
 
   /** Fills in what the window takes from one of the named windows that it can see. */
@@ -56,7 +62,8 @@ final class WindowBinder {
       throw new SqlException(SqlState.UNDEFINED_OBJECT, "window \"" + name + "\" does not exist");
     }
     WindowSpecification named = requireNonNull(scope.level().namedWindows().get(name));
-    WindowSpecification base = scope.findings().nested(() -> resolve(named, visible.subList(0, visible.indexOf(name))));
+    WindowSpecification base =
+        scope.findings().nested(() -> resolve(named, visible.subList(0, visible.indexOf(name))));
     if (window.bare()) {
       return base;
     }
@@ -69,7 +76,12 @@ final class WindowBinder {
     if (base.frame() != null) {
       throw error("cannot copy window \"" + name + "\" because it has a frame clause");
     }
-    return new WindowSpecification(null, false, base.partitionBy(), Terms.concat(base.orderBy(), window.orderBy()), window.frame());
+    return new WindowSpecification(
+        null,
+        false,
+        base.partitionBy(),
+        Terms.concat(base.orderBy(), window.orderBy()),
+        window.frame());
   }
 
   /** Under RANGE with an offset, this may widen the one ordering term. */
@@ -77,7 +89,8 @@ final class WindowBinder {
     if (frame.unit() == Unit.GROUPS && orderBy.isEmpty()) {
       throw error("GROUPS mode requires an ORDER BY clause");
     }
-    if (frame.unit() == Unit.RANGE && (frame.start().offset() != null || frame.end().offset() != null)) {
+    if (frame.unit() == Unit.RANGE
+        && (frame.start().offset() != null || frame.end().offset() != null)) {
       if (orderBy.size() != 1) {
         throw error("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
       }
@@ -85,7 +98,11 @@ final class WindowBinder {
       Term key = typing.argument(order.value(), rangeType(order.value().type()));
       orderBy.set(0, new Ordering(key, order.descending(), order.nullsFirst()));
     }
-    return new Rel.Frame(frame.unit(), bound(frame.unit(), frame.start(), orderBy), bound(frame.unit(), frame.end(), orderBy), frame.exclusion());
+    return new Rel.Frame(
+        frame.unit(),
+        bound(frame.unit(), frame.start(), orderBy),
+        bound(frame.unit(), frame.end(), orderBy),
+        frame.exclusion());
   }
 
   /** A type that holds the ordering value plus or minus a distance. */
@@ -106,17 +123,20 @@ final class WindowBinder {
     }
     Term offset = scope.in(Clause.LIMIT).bind(bound.offset());
     if (unit != Unit.RANGE) {
-      return new Rel.Bound(bound.kind(), distance(typing.required(offset, SqlType.BIGINT, unit.name())));
+      return new Rel.Bound(
+          bound.kind(), distance(typing.required(offset, SqlType.BIGINT, unit.name())));
     }
     Ordering order = orderBy.getFirst();
     SqlType keyType = order.value().type().unbounded();
     SqlType type = Category.of(keyType) == Category.NUMBER ? keyType : SqlType.INTERVAL;
     if (!Casts.isImplicit(offset.type(), type)) {
-      throw SqlException.unsupported("RANGE with an offset of type " + offset.type() + " for column type " + keyType);
+      throw SqlException.unsupported(
+          "RANGE with an offset of type " + offset.type() + " for column type " + keyType);
     }
     boolean smaller = (bound.kind() == BoundKind.PRECEDING) != order.descending();
     return new Rel.Bound(
-        bound.kind(), typing.call(smaller ? "-" : "+", order.value(), distance(typing.argument(offset, type))));
+        bound.kind(),
+        typing.call(smaller ? "-" : "+", order.value(), distance(typing.argument(offset, type))));
   }
 
   private Term distance(Term offset) {
@@ -126,7 +146,8 @@ final class WindowBinder {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
     }
     if (Boolean.TRUE.equals(negative)) {
-      throw new SqlException(SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+      throw new SqlException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
     }
     return offset;
   }

@@ -1,8 +1,8 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -23,7 +23,12 @@ final class Windows {
   /** How a call's rows are split and ordered. Calls that agree on it share one sort. */
   record Arrangement(List<Term> partitionBy, List<Ordering> orderBy) {}
 
-  record Call(Arrangement arrangement, String function, List<Term> arguments, @Nullable Term filter, Rel.Frame frame) {
+  record Call(
+      Arrangement arrangement,
+      String function,
+      List<Term> arguments,
+      @Nullable Term filter,
+      Rel.Frame frame) {
     boolean dependsOnTies() {
       return BY_POSITION.contains(function) || frame.unit() == Window.Unit.ROWS;
     }
@@ -46,14 +51,16 @@ final class Windows {
    * @param overGroups rewrites a term for the input, which may be grouped
    * @param results the variables that the query's result is computed from
    */
-  Rel apply(Rel input, UnaryOperator<Term> overGroups, List<Term> results, Environment environment) {
+  Rel apply(
+      Rel input, UnaryOperator<Term> overGroups, List<Term> results, Environment environment) {
     Map<Arrangement, List<Rel.WindowValue>> steps = new LinkedHashMap<>();
     calls.forEach(
         (call, variable) -> {
           List<Term> arguments = call.arguments().stream().map(overGroups).toList();
           List<Ordering> orderBy = new ArrayList<>();
           for (Ordering key : call.arrangement().orderBy()) {
-            orderBy.add(new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
+            orderBy.add(
+                new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
           }
           if (call.dependsOnTies()) {
             environment.findings().noteArbitraryChoice();
@@ -65,7 +72,8 @@ final class Windows {
           Rel.Frame frame = call.frame();
           steps
               .computeIfAbsent(
-                  new Arrangement(call.arrangement().partitionBy().stream().map(overGroups).toList(), orderBy),
+                  new Arrangement(
+                      call.arrangement().partitionBy().stream().map(overGroups).toList(), orderBy),
                   _ -> new ArrayList<>())
               .add(
                   new Rel.WindowValue(
@@ -74,18 +82,25 @@ final class Windows {
                       arguments,
                       call.filter() == null ? null : overGroups.apply(call.filter()),
                       new Rel.Frame(
-                          frame.unit(), map(frame.start(), overGroups), map(frame.end(), overGroups), frame.exclusion())));
+                          frame.unit(),
+                          map(frame.start(), overGroups),
+                          map(frame.end(), overGroups),
+                          frame.exclusion())));
         });
     StatementLimits.checkDepth(steps.size());
     Rel rel = input;
     for (var step : steps.entrySet()) {
-      rel = new Rel.Window(rel, step.getKey().partitionBy(), step.getKey().orderBy(), step.getValue());
+      rel =
+          new Rel.Window(
+              rel, step.getKey().partitionBy(), step.getKey().orderBy(), step.getValue());
     }
     return rel;
   }
 
   private static Rel.Bound map(Rel.Bound bound, UnaryOperator<Term> replace) {
-    return bound.offset() == null ? bound : new Rel.Bound(bound.kind(), replace.apply(bound.offset()));
+    return bound.offset() == null
+        ? bound
+        : new Rel.Bound(bound.kind(), replace.apply(bound.offset()));
   }
 
   /** Numbers or ranks the rows of each partition into the variable. */
@@ -101,6 +116,7 @@ final class Windows {
   static Rel firstOfEach(Rel input, Arrangement arrangement) {
     Variable number = new Variable("row_number", SqlType.BIGINT);
     return new Rel.Filter(
-        numbering(input, "row_number", arrangement, number), Terms.compare("=", number, Terms.bigint(1)));
+        numbering(input, "row_number", arrangement, number),
+        Terms.compare("=", number, Terms.bigint(1)));
   }
 }

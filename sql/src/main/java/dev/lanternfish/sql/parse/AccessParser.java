@@ -2,9 +2,9 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
-import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -137,7 +137,8 @@ final class AccessParser {
       return new Securable.Schemas(tokens.list(tokens::name));
     }
     if (keyword && !tokens.accept("table")) {
-      throw SqlException.unsupported("a privilege on " + tokens.peek().text().toUpperCase(Locale.ROOT));
+      throw SqlException.unsupported(
+          "a privilege on " + tokens.peek().text().toUpperCase(Locale.ROOT));
     }
     return new Securable.Tables(tokens.list(tokens::qualifiedName));
   }

@@ -4,9 +4,9 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.SortItem;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,7 +55,8 @@ final class CallParser {
 
   private Call plain(QualifiedName name) {
     if (tokens.accept("*")) {
-      return new Call(name, List.of(new Expression.Star(List.of())), Map.of(), Aggregation.NONE, null);
+      return new Call(
+          name, List.of(new Expression.Star(List.of())), Map.of(), Aggregation.NONE, null);
     }
     if (tokens.at(")")) {
       return new Call(name, List.of(), Map.of(), Aggregation.NONE, null);
@@ -155,7 +156,8 @@ final class CallParser {
   private Call trim() {
     String function = "btrim";
     if (!tokens.accept("both")) {
-      function = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : function;
+      function =
+          tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : function;
     }
     List<Expression> before = tokens.at("from") ? List.of() : expressions.expressions();
     List<Expression> after = tokens.accept("from") ? expressions.expressions() : List.of();

@@ -3,10 +3,10 @@ package dev.lanternfish.sql.parse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Change.MergeAction;
 import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Change.SetClause;
-import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QueryBody;
@@ -67,7 +67,8 @@ final class ChangeParser {
       List<MergeClause> clauses = isMatched ? matched : notMatched;
       if (!clauses.isEmpty() && clauses.getLast().condition() == OperandParser.TRUE) {
         throw new SqlException(
-            SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause");
+            SqlState.SYNTAX_ERROR,
+            "unreachable WHEN clause specified after unconditional WHEN clause");
       }
       Expression condition = tokens.accept("and") ? expressions.expression() : OperandParser.TRUE;
       tokens.expect("then");
@@ -100,7 +101,8 @@ final class ChangeParser {
     tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();
     boolean aliased = tokens.accept("as") || (bareAlias && tokens.atName() && !tokens.at("set"));
-    return new FromItem.TableName(name, aliased ? new FromItem.Alias(tokens.name(), List.of()) : null);
+    return new FromItem.TableName(
+        name, aliased ? new FromItem.Alias(tokens.name(), List.of()) : null);
   }
 
   private List<SetClause> assignments() {
@@ -116,7 +118,8 @@ final class ChangeParser {
       }
       if (tokens.at(".")) {
         throw new SqlException(
-            SqlState.UNDEFINED_COLUMN, "a column after SET cannot be qualified by \"" + column + "\"");
+            SqlState.UNDEFINED_COLUMN,
+            "a column after SET cannot be qualified by \"" + column + "\"");
       }
       tokens.expect("=");
       return List.of(new SetClause(column, expressions.expression()));

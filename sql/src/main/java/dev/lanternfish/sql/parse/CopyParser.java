@@ -48,7 +48,8 @@ final class CopyParser {
   private static DataStatement.Query select(QualifiedName table, List<String> columns) {
     String list = columns.stream().map(CopyParser::quote).collect(Collectors.joining(", "));
     String schema = table.schema() == null ? "" : quote(table.schema()) + ".";
-    String sql = "SELECT " + (list.isEmpty() ? "*" : list) + " FROM " + schema + quote(table.name());
+    String sql =
+        "SELECT " + (list.isEmpty() ? "*" : list) + " FROM " + schema + quote(table.name());
     return new DataStatement.Query(sql, StatementParser.parseQuery(sql));
   }
 

@@ -3,8 +3,8 @@ package dev.lanternfish.sql.parse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.sql.syntax.Expression;
-import dev.lanternfish.sql.syntax.FromItem.Alias;
 import dev.lanternfish.sql.syntax.FromItem;
+import dev.lanternfish.sql.syntax.FromItem.Alias;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -46,7 +46,8 @@ final class FromParser {
 
   private FromItem join(FromItem left) {
     if (tokens.accept("cross", "join")) {
-      return new FromItem.Joined(JoinKind.INNER, left, primary(), new FromItem.On(OperandParser.TRUE));
+      return new FromItem.Joined(
+          JoinKind.INNER, left, primary(), new FromItem.On(OperandParser.TRUE));
     }
     boolean natural = tokens.accept("natural");
     JoinKind kind = JoinKind.INNER;

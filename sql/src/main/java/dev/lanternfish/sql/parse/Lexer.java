@@ -5,8 +5,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.parse.Token.Type;
-import io.airlift.slice.SliceUtf8;
-import io.airlift.slice.Slices;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +15,8 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final int MAX_NAME_BYTES = 63;
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
-  private static final Pattern NUMBER = Pattern.compile("(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+  private static final Pattern NUMBER =
+      Pattern.compile("(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d++");
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$([\\p{L}_][\\p{L}\\d_]*+)?\\$");
 

@@ -4,14 +4,15 @@ import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.StatementLimits;
-import dev.lanternfish.sql.parse.Token.Type;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** What operators apply to: literals, names, calls and bracketed forms, with casts and subscripts. */
+/**
+ * What operators apply to: literals, names, calls and bracketed forms, with casts and subscripts.
+ */
 final class OperandParser {
   static final Expression NULL = new Expression.UntypedLiteral(null);
   static final Expression TRUE = new Expression.BooleanLiteral(true);
@@ -156,7 +157,8 @@ final class OperandParser {
     if (type.name().equals("interval") && tokens.peek().isIn(TypeParser.INTERVAL_FIELDS)) {
       String field = tokens.next().text();
       // Anything but a count of the field would have to be cut to that field's precision.
-      if (tokens.at("to") || !text.matches(field.equals("second") ? "[-+\\d. ]+" : " *[-+]?\\d+ *")) {
+      if (tokens.at("to")
+          || !text.matches(field.equals("second") ? "[-+\\d. ]+" : " *[-+]?\\d+ *")) {
         throw SqlException.unsupported("an interval's field after anything but a whole number");
       }
       text += " " + field;

@@ -19,7 +19,12 @@ final class OptionParser {
     do {
       String name = tokens.label();
       boolean bare = !tokens.accept("=") && (tokens.at(",") || tokens.at(")"));
-      put(options, name, bare ? "true" : tokens.at("(") ? tokens.parenthesized(() -> values(tokens, ",")) : value(tokens));
+      put(
+          options,
+          name,
+          bare
+              ? "true"
+              : tokens.at("(") ? tokens.parenthesized(() -> values(tokens, ",")) : value(tokens));
     } while (tokens.accept(","));
     tokens.expect(")");
     return options;

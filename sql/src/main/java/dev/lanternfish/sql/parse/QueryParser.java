@@ -6,10 +6,10 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Rel.SetKind;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.GroupBy;
-import dev.lanternfish.sql.syntax.QueryBody.SelectItem;
 import dev.lanternfish.sql.syntax.QueryBody;
-import dev.lanternfish.sql.syntax.QueryExpression.Limits;
+import dev.lanternfish.sql.syntax.QueryBody.SelectItem;
 import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.QueryExpression.Limits;
 import dev.lanternfish.sql.syntax.SortItem;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
@@ -115,7 +115,11 @@ final class QueryParser {
 
   private static @Nullable Expression either(
       @Nullable Expression inner, @Nullable Expression outer, String clause) {
-    return either(Optional.ofNullable(inner), Optional.ofNullable(outer), Optional.<Expression>empty(), clause)
+    return either(
+            Optional.ofNullable(inner),
+            Optional.ofNullable(outer),
+            Optional.<Expression>empty(),
+            clause)
         .orElse(null);
   }
 
@@ -172,7 +176,9 @@ final class QueryParser {
   private QueryBody select() {
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<Expression> distinctOn =
-        distinct && tokens.accept("on") ? tokens.parenthesized(expressions::expressions) : List.of();
+        distinct && tokens.accept("on")
+            ? tokens.parenthesized(expressions::expressions)
+            : List.of();
     boolean empty = !distinct && (tokens.atStatementEnd() || tokens.peek().isIn(AFTER_SELECT_LIST));
     List<SelectItem> items = empty ? List.of() : tokens.list(this::selectItem);
     tokens.refuseAny(Set.of("into"), "SELECT");
@@ -193,7 +199,8 @@ final class QueryParser {
     }
     Expression value = expressions.expression();
     boolean labelled =
-        tokens.accept("as") || (tokens.peek().isWordOrName() && !tokens.peek().isIn(Keywords.NEED_AS));
+        tokens.accept("as")
+            || (tokens.peek().isWordOrName() && !tokens.peek().isIn(Keywords.NEED_AS));
     return new SelectItem(value, labelled ? tokens.label() : null);
   }
 

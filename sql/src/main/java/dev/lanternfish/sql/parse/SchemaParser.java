@@ -5,8 +5,8 @@ import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
-import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,8 @@ final class SchemaParser {
     }
     if (tokens.accept("drop", "schema")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return Optional.of(new SchemaStatement.DropSchemas(tokens.list(tokens::name), ifExists, cascade()));
+      return Optional.of(
+          new SchemaStatement.DropSchemas(tokens.list(tokens::name), ifExists, cascade()));
     }
     if (tokens.accept("truncate")) {
       tokens.accept("table");
@@ -78,7 +79,8 @@ final class SchemaParser {
     List<String> columnNames = tokens.optionalNames();
     tokens.refuseAny(Set.of("with"), "CREATE VIEW ...");
     tokens.expect("as");
-    return Optional.of(new SchemaStatement.CreateView(name, temporary, orReplace, columnNames, query.get()));
+    return Optional.of(
+        new SchemaStatement.CreateView(name, temporary, orReplace, columnNames, query.get()));
   }
 
   private Statement createTable(Token first, boolean temporary) {
@@ -90,7 +92,8 @@ final class SchemaParser {
       }
       List<ColumnDefinition> definitions = tokens.parenthesizedList(columns::definition);
       StatementLimits.check(definitions.size(), StatementLimits.MAX_COLUMNS, "columns");
-      return new SchemaStatement.CreateTable(name, temporary, ifNotExists, definitions, tableOptions());
+      return new SchemaStatement.CreateTable(
+          name, temporary, ifNotExists, definitions, tableOptions());
     }
     List<String> columnNames = tokens.optionalNames();
     Map<String, String> options = tableOptions();
@@ -98,7 +101,14 @@ final class SchemaParser {
     DataStatement.Query source = query.get();
     boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
     return new DataStatement.CreateTableAs(
-        tokens.textFrom(first), name, temporary, ifNotExists, columnNames, options, source, withData);
+        tokens.textFrom(first),
+        name,
+        temporary,
+        ifNotExists,
+        columnNames,
+        options,
+        source,
+        withData);
   }
 
   private Map<String, String> tableOptions() {
@@ -115,13 +125,15 @@ final class SchemaParser {
     if (tokens.accept("drop", object)) {
       boolean ifExists = tokens.accept("if", "exists");
       return Optional.of(
-          new SchemaStatement.DropRelations(kind, tokens.list(tokens::qualifiedName), ifExists, cascade()));
+          new SchemaStatement.DropRelations(
+              kind, tokens.list(tokens::qualifiedName), ifExists, cascade()));
     }
     if (tokens.accept("alter", object)) {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return Optional.of(
-          new SchemaStatement.AlterRelation(kind, tokens.qualifiedName(), ifExists, tokens.list(columns::alteration)));
+          new SchemaStatement.AlterRelation(
+              kind, tokens.qualifiedName(), ifExists, tokens.list(columns::alteration)));
     }
     return Optional.empty();
   }
@@ -152,7 +164,8 @@ final class SchemaParser {
       throw SqlException.unsupported("COMMENT ON " + tokens.label().toUpperCase(Locale.ROOT));
     }
     tokens.expect("is");
-    return new SchemaStatement.Comment(relation, column, tokens.accept("null") ? null : tokens.string());
+    return new SchemaStatement.Comment(
+        relation, column, tokens.accept("null") ? null : tokens.string());
   }
 
   private boolean cascade() {

@@ -86,7 +86,8 @@ final class SessionParser {
     if (tokens.peek().isIn(NOT_FORWARD) || tokens.peek().text().equals("0")) {
       throw SqlException.unsupported("moving a cursor other than forward");
     }
-    long count = tokens.accept("all") ? Long.MAX_VALUE : tokens.at(Token.Type.NUMBER) ? tokens.integer() : 1;
+    long count =
+        tokens.accept("all") ? Long.MAX_VALUE : tokens.at(Token.Type.NUMBER) ? tokens.integer() : 1;
     tokens.acceptAny("from", "in");
     return new SessionStatement.Fetch(tokens.name(), count, discard);
   }

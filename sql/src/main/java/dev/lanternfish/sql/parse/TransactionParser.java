@@ -1,9 +1,9 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.TransactionStatement.Isolation;
 import dev.lanternfish.sql.statement.TransactionStatement.Modes;
-import dev.lanternfish.sql.statement.TransactionStatement;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;

@@ -7,7 +7,6 @@ import java.util.Set;
 /** Type names, including those that SQL spells with several words. */
 final class TypeParser {
   static final Set<String> INTERVAL_FIELDS = Keywords.words("year month day hour minute second");
-  
 
   private TypeParser() {}
 

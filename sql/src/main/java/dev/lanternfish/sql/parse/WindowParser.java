@@ -6,9 +6,9 @@ import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Exclusion;
 import dev.lanternfish.plan.Window.Unit;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.WindowSpecification;
 import dev.lanternfish.sql.syntax.WindowSpecification.Bound;
 import dev.lanternfish.sql.syntax.WindowSpecification.Frame;
-import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -78,7 +78,8 @@ final class WindowParser {
     if (start.kind().compareTo(end.kind()) > 0) {
       throw error("frame cannot end before it starts");
     }
-    return new Frame(unit, start, end, tokens.accept("exclude") ? exclusion() : Exclusion.NO_OTHERS);
+    return new Frame(
+        unit, start, end, tokens.accept("exclude") ? exclusion() : Exclusion.NO_OTHERS);
   }
 
   private Bound bound() {

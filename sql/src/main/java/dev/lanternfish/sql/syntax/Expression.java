@@ -97,7 +97,8 @@ public sealed interface Expression {
       @Nullable WindowSpecification over)
       implements Expression {
     public static Call of(String function, List<Expression> arguments) {
-      return new Call(new QualifiedName(null, function), arguments, Map.of(), Aggregation.NONE, null);
+      return new Call(
+          new QualifiedName(null, function), arguments, Map.of(), Aggregation.NONE, null);
     }
 
     public String name() {
