@@ -28,6 +28,9 @@ import java.util.Map;
  * One HTTP/2 connection. A request is stamped when read, which is before a later PING is answered.
  */
 final class Http2Handler extends ChannelInboundHandlerAdapter {
+  /** Netty would end the whole connection on data for a later stream, where nginx ignores it. */
+  private static final int STREAMS_AFTER_GOAWAY = 10_000;
+
   private final ModelService service;
   private final Map<Http2FrameStream, Stream> open = new HashMap<>();
   private int requests;
@@ -43,7 +46,9 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
         Stream stream = new Stream(context, headers);
         open.put(headers.stream(), stream);
         if (++requests == service.behavior().requestsPerConnection) {
-          context.write(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));
+          context.write(
+              new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR)
+                  .setExtraStreamIds(STREAMS_AFTER_GOAWAY));
         }
         stream.receive(new byte[0], headers.isEndStream());
       }

@@ -1,0 +1,24 @@
+package dev.lanternfish.bench;
+
+import dev.lanternfish.bench.job.AnalystsBench;
+import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.cli.Main;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The benchmarks. Each exits with an error if an answer is wrong. */
+@Command(
+    name = "lanternfish bench",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      JobBench.class,
+      AnalystsBench.class,
+    })
+public final class Bench {
+  public static void main(String[] arguments) {
+    System.exit(Main.commandLine(new Bench()).execute(arguments));
+  }
+}

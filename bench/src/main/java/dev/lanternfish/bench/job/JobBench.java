@@ -1,0 +1,101 @@
+package dev.lanternfish.bench.job;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.lanternfish.cli.demo.JobReport;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.fakemodel.Stats;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The overnight job, judged at the gateway. */
+@Command(name = "job", description = "Run the overnight job on a cold answer store.")
+public final class JobBench implements Callable<Integer> {
+  @Mixin RigOptions options;
+
+  @Option(names = "--submit", description = "Run it with SUBMIT JOB.")
+  boolean submit;
+
+  @Option(
+      names = "--bad-night",
+      description = "Kill a worker every 30 s and a coordinator once, and fail 1%% of requests.")
+  boolean badNight;
+
+  @Option(
+      names = "--again",
+      description = "Then run it again, and once more after wiping every worker.")
+  boolean again;
+
+  @Option(names = "--per-second", description = "Print the arrivals of each second.")
+  boolean perSecond;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    if (badNight) {
+      options.coordinators = Math.max(2, options.coordinators);
+      options.behavior.put("share_500", 0.01);
+    }
+    try (Rig rig = new Rig(options)) {
+      run(rig, "digest");
+      if (again) {
+        run(rig, "second_run");
+        for (LocalNode worker : rig.cluster().nodes(Role.WORKER)) {
+          worker.kill();
+          MoreFiles.deleteRecursively(worker.dir(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        rig.cluster().up();
+        run(rig, "after_wipe");
+      }
+    }
+    return 0;
+  }
+
+  private void run(Rig rig, String table) throws IOException, InterruptedException, SQLException {
+    rig.gateway.reset();
+    Duration cpuBefore = rig.cpu();
+    double started = rig.gateway.stats().now;
+    Duration elapsed;
+    try (BadNight _ = badNight ? new BadNight(rig.cluster()) : null) {
+      elapsed = submit || badNight ? rig.runJob(table) : rig.runStatement(table);
+    }
+    Duration cpu = rig.cpu().minus(cpuBefore);
+    Stats stats = rig.gateway.stats();
+    JobReport report = rig.check(table, stats, elapsed);
+    long needed = report.digest().distinctRequests();
+
+    System.out.printf("%n%s%n", table);
+    if (perSecond) {
+      System.out.println("each second     " + stats.arrivalsPerSecond);
+    }
+    System.out.print(report.format(stats.bill));
+    if (stats.arrivals > 0) {
+      System.out.printf(
+          "first call      after %.2f s; the last %.2f s before the commit%n",
+          stats.firstArrival - started, started + report.seconds() - stats.lastArrival);
+      System.out.printf(
+          "paid again      %.2f%% (%,d answered, %,d abandoned, %,d failed)%n",
+          100.0
+              * Math.max(0, stats.rowsAnswered + stats.abandoned * options.packRows - needed)
+              / needed,
+          stats.answered,
+          stats.abandoned,
+          stats.failed);
+    }
+    if (options.tokensPerMinute > 0) {
+      System.out.printf(
+          "busiest minute  %,d of %,d tokens%n", stats.maxMinuteTokens, options.tokensPerMinute);
+    }
+    if (!badNight && options.connect == null) {
+      System.out.printf("cluster CPU     %.1f s%n", cpu.toMillis() / 1e3);
+    }
+    System.out.printf(
+        "physical limit  %.1f s; took %.2f s%n",
+        (double) needed / options.packRows / options.quota, report.seconds());
+  }
+}

@@ -1,0 +1,168 @@
+package dev.lanternfish.bench.job;
+
+import dev.lanternfish.cli.demo.DigestCheck;
+import dev.lanternfish.cli.demo.JobReport;
+import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.ClusterShape;
+import dev.lanternfish.cli.local.FakeModelProcess;
+import dev.lanternfish.cli.local.LocalCluster;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cli.local.ScratchCluster;
+import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.fakemodel.Stats;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster with its tickets loaded and its gateway defined. */
+final class Rig implements AutoCloseable {
+  final FakeModelClient gateway;
+  final OvernightJob job;
+
+  private final RigOptions options;
+  private final ScratchCluster scratch = new ScratchCluster();
+  private final @Nullable FakeModelProcess ownGateway;
+  private final String url;
+  private final String password;
+
+  Rig(RigOptions options) throws IOException, InterruptedException, SQLException {
+    this.options = options;
+    if (options.gateway == null) {
+      ownGateway = FakeModelProcess.start();
+      gateway = ownGateway.client();
+    } else {
+      ownGateway = null;
+      gateway = new FakeModelClient(options.gateway);
+    }
+    gateway.configure(Map.of("quota", options.quota));
+    gateway.configure(options.behavior);
+    if (options.connect == null) {
+      ClusterShape shape =
+          ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)
+              .withWorkerMemory(options.workerMemory);
+      cluster().up(shape);
+      List<String> hosts = new ArrayList<>();
+      for (int i = 0; i < options.coordinators; i++) {
+        hosts.add("127.0.0.1:" + (shape.port() + i));
+      }
+      url = "jdbc:postgresql://" + String.join(",", hosts) + "/lanternfish";
+      password = Objects.requireNonNull(cluster().clientEnvironment(0).get("PGPASSWORD"));
+    } else {
+      url = options.connect;
+      password = Objects.requireNonNull(System.getenv("PGPASSWORD"), "PGPASSWORD is not set");
+    }
+    job = options.prepared ? new OvernightJob(options.tickets()) : prepare();
+  }
+
+  private OvernightJob prepare() throws SQLException {
+    Tickets tickets = options.tickets();
+    System.out.printf("Loading %,d tickets, seed %d%n", tickets.rows(), tickets.seed());
+    String files =
+        options.files == null
+            ? OvernightJob.writeFiles(tickets, scratch.dir().resolve("tickets"))
+            : "read_parquet(%s)".formatted(Sql.literal(options.files + "/*.parquet"));
+    String limits =
+        "requests_per_second = %d, http = %s".formatted(options.quota, Sql.literal(options.http));
+    if (options.tokensPerMinute > 0) {
+      gateway.configure(Map.of("tokens_per_minute", options.tokensPerMinute));
+      limits += ", tokens_per_minute = " + options.tokensPerMinute;
+    }
+    try (Sql sql = connect()) {
+      OvernightJob.defineModel(sql, gateway.url(), limits, options.packRows);
+      if (tickets.placement() == Tickets.Placement.ONE_HOT_FILE) {
+        return new OvernightJob(tickets, files, true);
+      }
+      OvernightJob.load(sql, files);
+      return new OvernightJob(tickets);
+    }
+  }
+
+  /** Connects as the administrator to the first coordinator that is up. */
+  Sql connect() throws SQLException {
+    return connect("admin", password);
+  }
+
+  Sql connect(String user, String userPassword) throws SQLException {
+    return new Sql(DriverManager.getConnection(url, user, userPassword));
+  }
+
+  LocalCluster cluster() {
+    return scratch.cluster();
+  }
+
+  /** Runs the job as one plain statement, from the client's sending it to its commit. */
+  Duration runStatement(String table) throws SQLException {
+    try (Sql sql = connect()) {
+      long start = System.nanoTime();
+      sql.run(job.statement(table));
+      return Duration.ofNanos(System.nanoTime() - start);
+    }
+  }
+
+  /** Submits the job, and waits for its commit through the loss of any coordinator. */
+  Duration runJob(String table) throws SQLException, InterruptedException {
+    long start = System.nanoTime();
+    try (Sql sql = connect()) {
+      sql.run("SUBMIT JOB " + table + " AS " + job.statement(table));
+    }
+    for (int attempt = 1; ; attempt++) {
+      try (Sql sql = connect()) {
+        sql.run("WAIT FOR JOB " + table);
+        return Duration.ofNanos(System.nanoTime() - start);
+      } catch (SQLException e) {
+        if (attempt == 100 || !String.valueOf(e.getSQLState()).matches("08...|57P..")) {
+          throw e;
+        }
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  JobReport check(String table, Stats stats, Duration elapsed) throws SQLException {
+    try (Sql sql = connect()) {
+      return new JobReport(DigestCheck.of(job, sql, table), stats, options.quota, elapsed);
+    }
+  }
+
+  /** The CPU time that the local nodes now running have used. */
+  Duration cpu() throws IOException {
+    Duration total = Duration.ZERO;
+    for (LocalNode node : localNodes()) {
+      total =
+          total.plus(
+              node.process()
+                  .flatMap(process -> process.info().totalCpuDuration())
+                  .orElse(Duration.ZERO));
+    }
+    return total;
+  }
+
+  private List<LocalNode> localNodes() throws IOException {
+    return options.connect == null ? cluster().nodes() : List.of();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (scratch;
+        ownGateway) {
+      if (options.keepLogs != null) {
+        for (LocalNode node : localNodes()) {
+          Files.copy(
+              node.log(),
+              Files.createDirectories(options.keepLogs).resolve(node.log().getFileName()),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.lanternfish.bench.job;
+
+import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.server.NodeMemory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The cluster, gateway and tickets of a benchmark. The defaults are the reference job. */
+public final class RigOptions {
+  @Option(names = "--rows", description = "Tickets in the table.")
+  long rows = 1_500_000;
+
+  @Option(names = "--months", description = "The months they span. The job takes the last.")
+  int months = 1;
+
+  @Option(
+      names = "--placement",
+      description =
+          "${COMPLETION-CANDIDATES}. With ONE_HOT_FILE the job reads the eight files in place, and takes the open tickets.")
+  Tickets.Placement placement = Tickets.Placement.NATURAL;
+
+  @Option(names = "--repeats", description = "The share of tickets that repeat another.")
+  double repeats = 0.3;
+
+  @Option(
+      names = "--short-history",
+      description = "Only a few words in tickets before the last month.")
+  boolean shortHistory;
+
+  @Option(names = "--seed", description = "New on each run unless given.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--workers")
+  int workers = 8;
+
+  @Option(names = "--coordinators")
+  int coordinators = 1;
+
+  @Option(names = "--worker-memory")
+  NodeMemory workerMemory = NodeMemory.parse("2g");
+
+  @Option(names = "--quota", description = "Requests a second.")
+  long quota = 15_000;
+
+  @Option(names = "--tokens-per-minute", description = "A token limit as well.")
+  long tokensPerMinute;
+
+  @Option(names = "--http", description = "1.1 or 2.")
+  String http = "2";
+
+  @Option(names = "--pack-rows")
+  int packRows = 1;
+
+  @Option(
+      names = "--gateway",
+      description =
+          "The URL of a running service with the fake model's answers, /stats, /reset and /config.")
+  @Nullable URI gateway;
+
+  @Option(
+      names = "--behavior",
+      description = "An option of the model service, such as tail_share=0.")
+  Map<String, Double> behavior = new LinkedHashMap<>();
+
+  @Option(
+      names = "--connect",
+      description =
+          "The JDBC URL of a running, empty cluster, instead of a local one. PGPASSWORD holds admin's password.")
+  @Nullable String connect;
+
+  @Option(
+      names = "--files",
+      description =
+          "Where 'lanternfish tickets' wrote this table, for a cluster that cannot read local files.")
+  @Nullable String files;
+
+  @Option(
+      names = "--prepared",
+      description = "The running cluster already has the table and the model.")
+  boolean prepared;
+
+  @Option(names = "--keep-logs", description = "A directory to copy the local nodes' logs to.")
+  @Nullable Path keepLogs;
+
+  Tickets tickets() {
+    return new Tickets(
+        rows, seed, Tickets.previousMonth(), months, repeats, placement, shortHistory);
+  }
+}

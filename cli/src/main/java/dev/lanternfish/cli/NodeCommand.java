@@ -1,0 +1,129 @@
+package dev.lanternfish.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.lanternfish.cli.local.Jvm;
+import dev.lanternfish.cli.local.RunFile;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.server.Node;
+import dev.lanternfish.server.NodeConfig;
+import dev.lanternfish.server.NodeMemory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Run one node. SIGTERM drains it first.",
+      "LANTERNFISH_SECRET holds the cluster's secret. A new cluster's administrator, admin, gets the password in LANTERNFISH_ADMIN_PASSWORD, or else the secret."
+    })
+final class NodeCommand extends ServerCommand {
+  @Option(names = "--role", required = true, description = "coordinator or worker.")
+  Member.Role role;
+
+  @Option(names = "--store", required = true, description = "A directory or s3://bucket/prefix.")
+  String store;
+
+  @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
+  @Nullable URI s3Endpoint;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "The node's own directory, which is disposable.")
+  Path dir;
+
+  @Option(names = "--listen", description = "The address to listen on.")
+  String listen = "127.0.0.1";
+
+  @Option(
+      names = "--advertise",
+      description =
+          "The address at which other nodes reach this one. By default the one it listens on or, for 0.0.0.0, its host name.")
+  @Nullable String advertise;
+
+  @Option(names = "--port", description = "For other nodes. 0 takes any free port.")
+  int port;
+
+  @Option(names = "--sql-port", description = "For SQL clients, on a coordinator.")
+  int sqlPort = 5439;
+
+  @Option(
+      names = "--http-port",
+      description = "For metrics, health checks and the console. 0 takes any free port.")
+  int httpPort;
+
+  @Option(names = "--memory", description = "The whole budget, heap and native together.")
+  NodeMemory memory = NodeMemory.parse("4g");
+
+  @Option(
+      names = "--name",
+      description = "Unique in the cluster. By default made from the role, address and directory.")
+  @Nullable String name;
+
+  @Option(
+      names = "--tls-cert",
+      description = "A PEM certificate chain for clients. By default a self-signed one is made.")
+  @Nullable Path tlsCert;
+
+  @Option(names = "--tls-key", description = "Its unencrypted PKCS #8 key.")
+  @Nullable Path tlsKey;
+
+  @Option(names = "--run-file", hidden = true)
+  @Nullable Path runFile;
+
+  @Override
+  List<String> jvmOptions() {
+    return Jvm.forNode(memory);
+  }
+
+  @Override
+  void serve() throws IOException, InterruptedException {
+    try (RunFile status = runFile == null ? null : RunFile.hold(runFile)) {
+      Node node = Node.start(config());
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+      if (status != null) {
+        status.write(node.self().sqlPort(), node.self().httpPort());
+      }
+      Thread.currentThread().join();
+    }
+  }
+
+  private NodeConfig config() throws IOException {
+    String secret = requireNonNullElse(System.getenv("LANTERNFISH_SECRET"), "");
+    checkArgument(
+        !secret.isEmpty(), "set LANTERNFISH_SECRET to the same random text on every node");
+    checkArgument((tlsCert == null) == (tlsKey == null), "--tls-cert and --tls-key go together");
+    String host =
+        advertise != null
+            ? advertise
+            : InetAddress.getByName(listen).isAnyLocalAddress()
+                ? InetAddress.getLocalHost().getHostName()
+                : listen;
+    String defaultName =
+        "%s-%s-%08x"
+            .formatted(
+                role.name().toLowerCase(Locale.ROOT),
+                host,
+                dir.toAbsolutePath().normalize().toString().hashCode());
+    return new NodeConfig(
+        requireNonNullElse(name, defaultName),
+        role,
+        new NodeConfig.Store(store, s3Endpoint),
+        dir,
+        new NodeConfig.Addresses(listen, host, port, sqlPort, httpPort),
+        memory,
+        new NodeConfig.Secrets(
+            secret, requireNonNullElse(System.getenv("LANTERNFISH_ADMIN_PASSWORD"), secret)),
+        tlsCert == null || tlsKey == null ? null : new NodeConfig.Certificate(tlsCert, tlsKey));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.lanternfish.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lanternfish.cli.tickets.TicketFiles;
+import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.S3Settings;
+import java.net.URI;
+import java.time.YearMonth;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "tickets",
+    description = "Write sample support tickets as Parquet files.",
+    sortOptions = false)
+final class TicketsCommand implements Runnable {
+  @Option(names = "--rows", required = true, description = "How many tickets.")
+  long rows;
+
+  @Option(names = "--out", required = true, description = "A directory or s3://bucket/prefix.")
+  String out;
+
+  @Option(names = "--seed", description = "The same options and seed give the same tickets.")
+  long seed = 1;
+
+  @Option(names = "--months", description = "How many months they span.")
+  int months = 12;
+
+  @Option(names = "--last-month", description = "The month of the newest tickets.")
+  YearMonth lastMonth = Tickets.previousMonth();
+
+  @Option(names = "--repeats", description = "The share whose text repeats another's.")
+  double repeats = 0.3;
+
+  @Option(
+      names = "--placement",
+      description = "Where the open tickets lie: ${COMPLETION-CANDIDATES}.")
+  Tickets.Placement placement = Tickets.Placement.NATURAL;
+
+  @Option(
+      names = "--short-history",
+      description = "Give tickets before the last month only a few words.")
+  boolean shortHistory;
+
+  @Option(names = "--parts", description = "How many machines share the writing.")
+  int parts = 1;
+
+  @Option(names = "--part", description = "Which of them this is, from 0.")
+  int part;
+
+  @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
+  @Nullable URI s3Endpoint;
+
+  @Override
+  public void run() {
+    checkArgument(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");
+    TicketFiles files =
+        TicketFiles.of(
+            new Tickets(rows, seed, lastMonth, months, repeats, placement, shortHistory));
+    try (ObjectStore store = ObjectStores.open(out, new S3Settings(s3Endpoint, System.getenv()))) {
+      files.write(store, part, parts);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.lanternfish.cli.demo;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.lanternfish.cli.tickets.Ticket;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A job's table in which each row was checked against its own ticket, and no ticket is missing or
+ * repeated. The tickets are made again from their ids, so the engine has no part in the check.
+ *
+ * @param distinctRequests the fewest calls that could have produced the table
+ */
+public record DigestCheck(long rows, long distinctRequests) {
+  private static final int FETCH_ROWS = 50_000;
+
+  /**
+   * @throws IllegalStateException naming the first ticket that is wrong
+   */
+  public static DigestCheck of(OvernightJob job, Sql sql, String table) throws SQLException {
+    long first = job.tickets().firstOfLastMonth();
+    int count = Math.toIntExact(job.tickets().rows() - first);
+    BitSet seen = new BitSet(count);
+    long[] requests = new long[count];
+    sql.connection().setAutoCommit(false);
+    try (Statement statement = sql.connection().createStatement()) {
+      statement.setFetchSize(FETCH_ROWS);
+      ResultSet result = statement.executeQuery("SELECT id, result FROM " + table);
+      long[] ids = new long[FETCH_ROWS];
+      String[] answers = new String[FETCH_ROWS];
+      for (int fetched = FETCH_ROWS; fetched == FETCH_ROWS; ) {
+        for (fetched = 0; fetched < FETCH_ROWS && result.next(); fetched++) {
+          long id = result.getLong(1);
+          checkState(id >= first && id - first < count, "ticket %s is not of last month", id);
+          checkState(!seen.get((int) (id - first)), "ticket %s is there twice", id);
+          seen.set((int) (id - first));
+          ids[fetched] = id;
+          answers[fetched] = result.getString(2);
+        }
+        IntStream.range(0, fetched)
+            .parallel()
+            .forEach(i -> requests[(int) (ids[i] - first)] = checkRow(job, ids[i], answers[i]));
+      }
+    } finally {
+      sql.connection().setAutoCommit(true);
+    }
+    LongStream.range(0, count)
+        .parallel()
+        .filter(i -> !seen.get((int) i))
+        .forEach(
+            i ->
+                checkState(
+                    !job.includes(job.tickets().get(first + i)),
+                    "ticket %s is missing",
+                    first + i));
+    return new DigestCheck(
+        seen.cardinality(), countDistinct(seen.stream().mapToLong(i -> requests[i]).toArray()));
+  }
+
+  private static long checkRow(OvernightJob job, long id, String answer) {
+    Ticket ticket = job.tickets().get(id);
+    OvernightJob.Expected expected = job.expected(ticket);
+    checkState(job.includes(ticket), "ticket %s does not qualify", id);
+    checkState(
+        expected.result().equals(answer),
+        "ticket %s has %s, not %s",
+        id,
+        answer,
+        expected.result());
+    return expected.requestFingerprint();
+  }
+
+  private static long countDistinct(long[] values) {
+    Arrays.parallelSort(values);
+    return IntStream.range(0, values.length)
+        .filter(i -> i == 0 || values[i] != values[i - 1])
+        .count();
+  }
+}

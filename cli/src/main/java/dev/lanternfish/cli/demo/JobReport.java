@@ -1,0 +1,61 @@
+package dev.lanternfish.cli.demo;
+
+import dev.lanternfish.fakemodel.Stats;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** A finished job as its gateway saw it. */
+public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration elapsed) {
+  /** The seconds at each end in which a job starts, or waits for its last calls. */
+  private static final int RAMP_SECONDS = 2;
+
+  private static final int WIND_DOWN_SECONDS = 6;
+
+  public double seconds() {
+    return elapsed.toNanos() / 1e9;
+  }
+
+  /** The share of the quota that the whole job turned into answers that it needed. */
+  public double usefulUse() {
+    return (double) Math.min(digest.distinctRequests(), gateway.answered) / quota / seconds();
+  }
+
+  /** The share of the quota that was used between the job's start and its end. */
+  public double steadyUse() {
+    List<Long> all = gateway.arrivalsPerSecond;
+    List<Long> steady =
+        all.size() > RAMP_SECONDS + WIND_DOWN_SECONDS
+            ? all.subList(RAMP_SECONDS, all.size() - WIND_DOWN_SECONDS)
+            : all;
+    return steady.stream().mapToLong(Long::longValue).average().orElse(0) / quota;
+  }
+
+  public String format(double cost) {
+    return String.format(
+        Locale.ROOT,
+        """
+        rows            %,d, each checked against its own ticket
+        time            %.1f s, or %,.0f rows an hour
+        calls           %,d for %,d distinct inputs; %.3f a row
+        tokens          %,d in, %,d out
+        cost            $%.2f
+        quota use       %.1f%% in steady state; %.1f%% useful from start to commit
+        busiest second  %,d of %,d requests; %,d refused
+        """,
+        digest.rows(),
+        seconds(),
+        digest.rows() / seconds() * 3600,
+        gateway.arrivals,
+        digest.distinctRequests(),
+        (double) gateway.arrivals / digest.rows(),
+        gateway.inputTokens,
+        gateway.outputTokens,
+        cost,
+        100 * steadyUse(),
+        100 * usefulUse(),
+        gateway.maxWindow,
+        quota,
+        gateway.refused429);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lanternfish.cli.demo;
+
+import dev.lanternfish.cli.tickets.Ticket;
+import dev.lanternfish.cli.tickets.TicketFiles;
+import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.store.DirectoryStore;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The job that Lanternfish exists for: summarise last month's open refund tickets, and classify the
+ * rest of that month.
+ *
+ * @param source the table, or the call of read_parquet, that holds the tickets
+ * @param openOnly leaves out the tickets that are not open
+ */
+public record OvernightJob(Tickets tickets, String source, boolean openOnly) {
+  private static final List<String> LABELS =
+      List.of("billing", "delivery", "damage", "account", "other");
+
+  public OvernightJob(Tickets tickets) {
+    this(tickets, "tickets", false);
+  }
+
+  /**
+   * Defines gateway main and its chat model, small. Each string of options goes into a WITH clause.
+   */
+  public static void defineModel(Sql sql, URI url, String gatewayOptions, int packRows)
+      throws SQLException {
+    sql.run("CREATE GATEWAY main WITH (url = %s, %s)".formatted(Sql.literal(url), gatewayOptions));
+    sql.run(
+        "CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60, pack_rows = %d)"
+            .formatted(packRows));
+  }
+
+  /** Writes the tickets as files, and returns the SQL that reads them. */
+  public static String writeFiles(Tickets tickets, Path dir) {
+    TicketFiles.of(tickets).write(new DirectoryStore(dir), 0, 1);
+    return "read_parquet(%s)".formatted(Sql.literal(dir.resolve("*.parquet")));
+  }
+
+  /** Creates the table tickets from what {@link #writeFiles} returned. */
+  public static void load(Sql sql, String files) throws SQLException {
+    String columns =
+        Ticket.COLUMNS.stream()
+            .map(column -> column.name() + " " + column.type())
+            .collect(Collectors.joining(", "));
+    sql.run(
+        "CREATE TABLE tickets (%s) WITH (partitioning = 'month(created_at)')".formatted(columns));
+    sql.run("INSERT INTO tickets SELECT * FROM " + files);
+  }
+
+  public String statement(String target) {
+    return """
+        CREATE TABLE %s AS
+        SELECT id,
+               CASE WHEN status = 'open' AND category = 'refund' THEN ai_summarize(body)
+                    ELSE ai_classify(body, ARRAY[%s])
+               END AS result
+        FROM %s
+        WHERE created_at >= '%s' AND created_at < '%s'%s"""
+        .formatted(
+            target,
+            LABELS.stream().map(Sql::literal).collect(Collectors.joining(", ")),
+            source,
+            tickets.lastMonth().atDay(1),
+            tickets.lastMonth().plusMonths(1).atDay(1),
+            openOnly ? " AND status = 'open'" : "");
+  }
+
+  /** What the job must make of a ticket of last month. */
+  record Expected(String result, long requestFingerprint) {}
+
+  boolean includes(Ticket ticket) {
+    return !openOnly || ticket.isOpen();
+  }
+
+  Expected expected(Ticket ticket) {
+    Answers answers = Answers.to(ticket.body());
+    return ticket.isOpen() && ticket.category().equals("refund")
+        ? new Expected(answers.text(), answers.fingerprint())
+        : new Expected(answers.choice(LABELS), ~answers.fingerprint());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.lanternfish.cli.local;
+
+import dev.lanternfish.cli.Main;
+import dev.lanternfish.server.NodeMemory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The JVM options of each kind of server, and the command that starts one. */
+public final class Jvm {
+  private static final List<String> COMMON =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseG1GC",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private Jvm() {}
+
+  public static List<String> forNode(NodeMemory memory) {
+    return Stream.of(COMMON, memory.jvmOptions(), List.of("--add-modules=jdk.incubator.vector"))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Short pauses, since a gateway that is slow to acknowledge requests slows their senders. */
+  public static List<String> forFakeModel() {
+    return Stream.concat(COMMON.stream(), Stream.of("-XX:MaxGCPauseMillis=10")).toList();
+  }
+
+  /** Runs {@code lanternfish ARGUMENTS} on this process's JDK and class path. */
+  static ProcessBuilder command(List<String> options, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.add(Main.class.getName());
+    command.addAll(arguments);
+    ProcessBuilder process = new ProcessBuilder(command);
+    process.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return process;
+  }
+}

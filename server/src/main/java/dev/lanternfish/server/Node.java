@@ -1,0 +1,201 @@
+package dev.lanternfish.server;
+
+import com.google.common.io.Closer;
+import dev.lanternfish.calls.CallService;
+import dev.lanternfish.cluster.ControlPlane;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.pgwire.PgServer;
+import dev.lanternfish.pgwire.ServerTls;
+import dev.lanternfish.scheduler.statement.Scheduler;
+import dev.lanternfish.scheduler.task.NodeServices;
+import dev.lanternfish.scheduler.task.TaskHost;
+import dev.lanternfish.server.console.Console;
+import dev.lanternfish.server.console.GatewayCounters;
+import dev.lanternfish.server.console.GatewayHistory;
+import dev.lanternfish.server.http.HttpServer;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.RacingCheck;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator or worker: its services, started in the order of their needs and closed in
+ * reverse.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration DRAIN_LIMIT = Duration.ofMinutes(1);
+
+  private final Closer services = Closer.create();
+  private final NodeMetrics metrics = new NodeMetrics();
+  private final Endpoints endpoints = new Endpoints(metrics);
+  private final ControlPlane cluster;
+  private final TaskHost tasks;
+
+  /**
+   * Returns once the node has joined its cluster and serves. A failure leaves threads behind, so
+   * the process must end.
+   */
+  public static Node start(NodeConfig config) throws IOException {
+    try {
+      return new Node(config);
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  private Node(NodeConfig config) throws IOException {
+    // Ports come first, so that a taken one changes nothing.
+    NodeConfig.Addresses addresses = config.addresses();
+    SSLContext tls = config.role() == Member.Role.COORDINATOR ? tls(config.certificate()) : null;
+    PgServer sql =
+        tls == null
+            ? null
+            : new PgServer(new InetSocketAddress(addresses.listenHost(), addresses.sqlPort()), tls);
+    HttpServer http =
+        own(new HttpServer(addresses.listenHost(), addresses.httpPort(), tls, endpoints));
+    Transport transport =
+        own(new Transport("rpc", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4)));
+    RpcServer rpc =
+        own(
+            RpcServer.start(
+                transport,
+                new RpcServer.Config(
+                    config.name(),
+                    addresses.listenHost(),
+                    addresses.advertiseHost(),
+                    addresses.port(),
+                    config.secrets().clusterSecret())));
+
+    NodeDirectory directory = own(new NodeDirectory(config.dir()));
+    S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
+    ObjectStore store = own(ObjectStores.open(config.store().location(), s3));
+    Catalog catalog = new Catalog(store);
+    Storage storage = own(new Storage(store, s3));
+    MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
+
+    CompletableFuture<CallService> started = new CompletableFuture<>();
+    Supplier<Load> load = () -> load(started.join(), memory);
+    Member self =
+        new Member(
+            rpc.self(),
+            config.role(),
+            Member.State.ACTIVE,
+            sql == null ? 0 : sql.port(),
+            http.port());
+    cluster = own(new ControlPlane(rpc, store, catalog, self, load));
+    CallService calls =
+        own(
+            new CallService(
+                rpc,
+                cluster,
+                store,
+                new CallService.Config(
+                    directory.answers(),
+                    config.memory().callQueueBytes(),
+                    config.memory().answerStoreBytes(),
+                    CallService.Config.DEFAULT_ANSWER_DISK_BYTES,
+                    System.getenv())));
+    started.complete(calls);
+    tasks =
+        own(
+            new TaskHost(
+                new NodeServices(rpc, cluster, storage, calls, memory, directory.spill())));
+    metrics.watch(load, () -> cluster.membership().members().size());
+    GatewayCounters.serve(rpc);
+
+    if (sql == null) {
+      join();
+    } else {
+      RacingCheck.verify(store);
+      Coordinator coordinator =
+          own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
+      join();
+      coordinator.start(config.secrets().adminPassword());
+      own(sql).serve(coordinator);
+      endpoints.serveConsole(
+          new Console(coordinator, own(new GatewayHistory(rpc, cluster.membership(), catalog))));
+    }
+    endpoints.readyWhile(() -> cluster.membership().member(config.name()).isPresent());
+    LOG.info(
+        "{} serves nodes on port {} and HTTP on {}{}",
+        config.name(),
+        rpc.self().port(),
+        http.port(),
+        sql == null ? "" : ", and SQL on " + sql.port());
+  }
+
+  public Member self() {
+    return cluster.membership().self();
+  }
+
+  /** A worker first finishes the work that it has. A coordinator leaves its jobs to the others. */
+  @Override
+  public void close() {
+    endpoints.readyWhile(() -> false);
+    if (self().role() == Member.Role.WORKER) {
+      LOG.info("Draining");
+      CompletableFuture.allOf(cluster.drain(), tasks.drain())
+          .completeOnTimeout(null, DRAIN_LIMIT.toSeconds(), TimeUnit.SECONDS)
+          .join();
+    }
+    try {
+      services.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    LOG.info("Stopped");
+  }
+
+  private void join() {
+    LOG.info("Joining the cluster; this waits for a coordinator");
+    cluster.start();
+    cluster.joined().join();
+  }
+
+  private <T extends AutoCloseable> T own(T service) {
+    services.register(
+        () -> {
+          try {
+            service.close();
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+    return service;
+  }
+
+  private static SSLContext tls(NodeConfig.@Nullable Certificate certificate) {
+    return certificate == null
+        ? ServerTls.selfSigned()
+        : ServerTls.fromPem(certificate.chain(), certificate.key());
+  }
+
+  private static Load load(CallService calls, MemoryPool memory) {
+    Runtime jvm = Runtime.getRuntime();
+    return new Load(
+        calls.callsInFlight(),
+        calls.bufferedBytes() + memory.usedBytes(),
+        jvm.totalMemory() - jvm.freeMemory());
+  }
+}

@@ -1,0 +1,37 @@
+package dev.lanternfish.server;
+
+import dev.lanternfish.cluster.Member;
+import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** How to run one node. */
+public record NodeConfig(
+    String name,
+    Member.Role role,
+    Store store,
+    Path dir,
+    Addresses addresses,
+    NodeMemory memory,
+    Secrets secrets,
+    @Nullable Certificate certificate) {
+  /** PEM files for SQL clients and the console. Without them the node signs its own certificate. */
+  public record Certificate(Path chain, Path key) {}
+
+  /** A directory or {@code s3://bucket/prefix}. */
+  public record Store(String location, @Nullable URI s3Endpoint) {}
+
+  /** A port of 0 takes any that is free. */
+  public record Addresses(
+      String listenHost, String advertiseHost, int port, int sqlPort, int httpPort) {}
+
+  /**
+   * @param adminPassword the administrator's password if the cluster has none yet
+   */
+  public record Secrets(String clusterSecret, String adminPassword) {
+    @Override
+    public String toString() {
+      return "(hidden)";
+    }
+  }
+}

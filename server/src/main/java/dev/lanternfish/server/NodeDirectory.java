@@ -1,0 +1,39 @@
+package dev.lanternfish.server;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A node's own directory, which one process uses at a time. */
+final class NodeDirectory implements AutoCloseable {
+  private final Path root;
+  private final FileChannel lock;
+
+  NodeDirectory(Path root) throws IOException {
+    this.root = Files.createDirectories(root);
+    lock =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      throw new IOException("another node is using " + root);
+    }
+    MoreFiles.deleteDirectoryContents(
+        Files.createDirectories(spill()), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  Path answers() {
+    return root.resolve("answers");
+  }
+
+  Path spill() {
+    return root.resolve("spill");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

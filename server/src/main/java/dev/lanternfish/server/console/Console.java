@@ -1,0 +1,50 @@
+package dev.lanternfish.server.console;
+
+import com.google.common.io.Resources;
+import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.server.http.Request;
+import dev.lanternfish.server.http.Response;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A coordinator's web pages, and the calls behind its logins. */
+public final class Console implements Function<Request, Response> {
+  private static final String API = "/api/";
+
+  private final ConsoleApi api;
+  private final Map<String, Response> files =
+      Map.of(
+          "/", file("index.html", "text/html; charset=utf-8"),
+          "/console.css", file("console.css", "text/css"),
+          "/icon.svg", file("icon.svg", "image/svg+xml"),
+          "/console.js", file("console.js", "text/javascript"),
+          "/elements.js", file("elements.js", "text/javascript"),
+          "/gateways.js", file("gateways.js", "text/javascript"));
+
+  public Console(Coordinator coordinator, GatewayHistory history) {
+    api = new ConsoleApi(coordinator, history);
+  }
+
+  @Override
+  public Response apply(Request request) {
+    if (!request.confidential()) {
+      return new Response(
+          308, Map.of("Location", "https://" + request.host() + request.uri()), new byte[0]);
+    }
+    if (request.path().startsWith(API) && request.method().equals("POST")) {
+      return api.handle(request.path().substring(API.length()), request);
+    }
+    return files.getOrDefault(request.path(), Response.NOT_FOUND);
+  }
+
+  private static Response file(String name, String contentType) {
+    try {
+      return Response.of(
+          200, contentType, Resources.toByteArray(Resources.getResource("console/" + name)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

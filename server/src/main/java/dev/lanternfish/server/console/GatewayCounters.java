@@ -1,0 +1,41 @@
+package dev.lanternfish.server.console;
+
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Rpc;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.search.Search;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One worker's running totals for one gateway, at a time on that worker's own clock. */
+public record GatewayCounters(
+    long nanos, double requests, double throttled, double replies, double replySeconds) {
+  static final Method<String, GatewayCounters> READ =
+      new Method<>("console.gateway", String.class, GatewayCounters.class, Duration.ofSeconds(1));
+
+  public static void serve(Rpc rpc) {
+    rpc.handle(READ, (_, gateway) -> CompletableFuture.completedFuture(read(gateway)));
+  }
+
+  private static GatewayCounters read(String gateway) {
+    Collection<Timer> latency = find("latency", gateway).timers();
+    return new GatewayCounters(
+        System.nanoTime(),
+        total("requests", gateway),
+        total("throttled", gateway),
+        latency.stream().mapToDouble(Timer::count).sum(),
+        latency.stream().mapToDouble(timer -> timer.totalTime(TimeUnit.SECONDS)).sum());
+  }
+
+  private static double total(String name, String gateway) {
+    return find(name, gateway).counters().stream().mapToDouble(Counter::count).sum();
+  }
+
+  private static Search find(String name, String gateway) {
+    return Metrics.globalRegistry.find("lanternfish.gateway." + name).tag("gateway", gateway);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.lanternfish.server.http;
+
+import dev.lanternfish.net.Transport;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves HTTP, and HTTPS on the same port. A handler may block, and is interrupted if its client
+ * leaves.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  private final Transport transport = new Transport("http", 1);
+  private final ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor();
+  private final Function<Request, Response> handler;
+  private final int port;
+
+  public HttpServer(
+      String host, int port, @Nullable SSLContext tls, Function<Request, Response> handler) {
+    this.handler = handler;
+    var server =
+        transport
+            .server()
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(
+                              new OptionalSslHandler(
+                                  new JdkSslContext(
+                                      tls,
+                                      false,
+                                      null,
+                                      IdentityCipherSuiteFilter.INSTANCE,
+                                      null,
+                                      ClientAuth.NONE,
+                                      null,
+                                      false)));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new HttpServerKeepAliveHandler(),
+                            new HttpObjectAggregator(MAX_BODY_BYTES),
+                            new Connection());
+                  }
+                });
+    this.port =
+        ((InetSocketAddress) Transport.listen(server, host, port, "HTTP").localAddress()).getPort();
+  }
+
+  public int port() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    handlers.shutdownNow();
+  }
+
+  private FullHttpResponse answer(Request request) {
+    Response response;
+    try {
+      response = handler.apply(request);
+    } catch (RuntimeException e) {
+      LOG.error("an HTTP request failed", e);
+      response = Response.text(500, "internal error; see the node's log\n");
+    }
+    FullHttpResponse out =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    response.headers().forEach(out.headers()::set);
+    out.headers()
+        .set(
+            HttpHeaderNames.CONTENT_SECURITY_POLICY,
+            "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
+        .set("X-Content-Type-Options", "nosniff")
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    HttpUtil.setContentLength(out, response.body().length);
+    return out;
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private @Nullable Future<?> running;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest in) {
+      // One request at a time: pipelining is not offered.
+      if (in.decoderResult().isFailure() || running != null) {
+        context.close();
+        return;
+      }
+      boolean confidential =
+          context.pipeline().get(SslHandler.class) != null
+              || ((InetSocketAddress) context.channel().remoteAddress())
+                  .getAddress()
+                  .isLoopbackAddress();
+      Request request =
+          new Request(
+              in.method().name(),
+              in.uri(),
+              in.headers().get(HttpHeaderNames.HOST, ""),
+              in.headers().get(HttpHeaderNames.AUTHORIZATION, ""),
+              ByteBufUtil.getBytes(in.content()),
+              confidential);
+      running =
+          handlers.submit(
+              () -> {
+                FullHttpResponse response = answer(request);
+                context
+                    .executor()
+                    .execute(
+                        () -> {
+                          running = null;
+                          context.writeAndFlush(response);
+                        });
+              });
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (running != null) {
+        running.cancel(true);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+// Builds the page from nodes and text alone, so no value is ever read as markup.
+
+export function element(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+
+export const note = (text) => element("p", { className: "quiet" }, text);
+export const count = (value) => Math.round(value).toLocaleString("en-US");
+export const money = (value) => Number(value).toFixed(value > 0 && value < 1 ? 4 : 2);
+export const megabytes = (bytes) => `${count(bytes / 2 ** 20)} MB`;
+
+export function duration(seconds) {
+  if (seconds < 90) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** Each column is [title, row => text or node, class name]. */
+export function table(rows, columns, whenEmpty) {
+  if (rows.length === 0) return note(whenEmpty);
+  const line = (tag, content) =>
+    element("tr", {}, ...columns.map((column) => element(tag, { className: tag === "th" && column[2] === "sql" ? "" : (column[2] ?? "") }, content(column))));
+  return element("table", {}, line("th", ([title]) => title), ...rows.map((row) => line("td", ([, cell]) => cell(row) ?? "")));
+}

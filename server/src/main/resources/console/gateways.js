@@ -1,0 +1,59 @@
+// Charts of each gateway's traffic.
+
+import { count, element, note } from "./elements.js";
+
+function shape(tag, attributes, ...children) {
+  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+  node.append(...children);
+  return node;
+}
+
+function chart(title, headline, samples, value, limit) {
+  const [start, end] = [samples[0].epochMillis, samples.at(-1).epochMillis];
+  const top = Math.max(1, ...samples.map(value), ...samples.map(limit ?? value));
+  const points = (of) =>
+    samples.map((sample) => `${(100 * (sample.epochMillis - start)) / (end - start)},${100 - (100 * of(sample)) / top}`).join(" ");
+  const time = (millis) => new Date(millis).toLocaleTimeString("en-GB");
+  const plot = shape(
+    "svg",
+    { y: 16, height: 98, viewBox: "0 0 100 100", preserveAspectRatio: "none", overflow: "visible" },
+    shape("line", { x2: 100 }),
+    shape("polygon", { points: `0,100 ${points(value)} 100,100` }),
+    shape("polyline", { points: points(value) }),
+    ...(limit ? [shape("polyline", { class: "limit", points: points(limit) })] : []),
+  );
+  return element(
+    "div",
+    {},
+    element("h3", {}, title, element("strong", {}, headline)),
+    shape(
+      "svg",
+      { class: "chart", role: "img", "aria-label": title },
+      plot,
+      shape("text", { y: 11 }, count(top)),
+      shape("text", { y: 128 }, time(start)),
+      shape("text", { y: 128, x: "100%", "text-anchor": "end" }, time(end)),
+    ),
+  );
+}
+
+function charts(samples) {
+  const now = samples.at(-1);
+  const latency = (sample) => 1000 * (sample.meanLatencySeconds ?? 0);
+  const ofLimit = now.limit ? ` of ${count(now.limit)} (${count((100 * now.requests) / now.limit)}%)` : "";
+  return element(
+    "div",
+    { className: "charts" },
+    chart("Requests a second, against the quota", count(now.requests) + ofLimit, samples, (s) => s.requests, now.limit ? (s) => s.limit : null),
+    chart("429s a second", count(now.throttled), samples, (s) => s.throttled),
+    chart("Mean latency, ms", now.meanLatencySeconds === null ? "idle" : count(latency(now)), samples, latency),
+  );
+}
+
+export function gatewaySections(byName) {
+  const sections = Object.entries(byName).map(([name, samples]) =>
+    element("section", {}, element("h2", {}, `Gateway ${name}`), samples.length < 2 ? note("Measuring.") : charts(samples)),
+  );
+  return sections.length > 0 ? sections : [element("section", {}, note("No gateway is defined. See CREATE GATEWAY."))];
+}
