@@ -11,23 +11,36 @@ import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
  * rate last accepted are learned as noise.
  */
 final class Backoff {
-  private static final double BELOW_ACCEPTED = 0.96;
+  private static final double BELOW_CEILING = 0.96;
+  private static final double LEAST_RATE = 0.05;
   private static final double FIRST_CLIMB = 0.0015;
   private static final double CLIMB_GROWTH = 1.4;
-  private static final double LEAST_RATE = 0.05;
+  private static final double FASTEST_CLIMB = 1;
+
+  /** Within this part of the ceiling the rate creeps, so that it overshoots by little. */
+  private static final double NEAR_CEILING = 0.025;
+
+  private static final double CAREFUL_CLIMB = 0.008;
+
+  /** Each try at a known limit costs a few refusals, so at a low rate tries are further apart. */
+  private static final double REQUESTS_BETWEEN_TRIES = 300;
+
+  private static final double LONGEST_REST_SECONDS = 10;
 
   /** A share of refusals that is never noise, given enough of them to tell. */
   private static final double HEAVY_SHARE = 0.3;
 
   private static final int HEAVY_COUNT = 4;
-  private static final double NEGLIGIBLE_SHARE = 0.001;
-  private static final double NOISE_MEMORY = 0.8;
 
+  /** A gateway that refuses this share is shut, which says nothing about its limit. */
+  private static final double SHUT_SHARE = 0.9;
+
+  private final Noise noise = new Noise();
   private double rate;
-  private double lastAccepted;
+  private double ceiling;
+  private double lastGoodRate;
   private double climb = FIRST_CLIMB;
-  private double quietSent;
-  private double quietRefused;
+  private int restSeconds;
   private boolean settling;
 
   Backoff(double rate) {
@@ -47,33 +60,50 @@ final class Backoff {
       return;
     }
     boolean heavy = traffic.refusedShare() >= HEAVY_SHARE && traffic.refused() >= HEAVY_COUNT;
-    boolean trouble = heavy || exceedsNoise(traffic);
-    if (!trouble || (!heavy && rate <= lastAccepted)) {
-      quietSent = quietSent * NOISE_MEMORY + traffic.sent();
-      quietRefused = quietRefused * NOISE_MEMORY + traffic.refused();
-    }
-    if (trouble) {
+    if (heavy || !noise.couldExplain(traffic)) {
+      if (!heavy && rate <= ceiling) {
+        noise.relearn(traffic);
+      }
       cut(traffic, heavy, quotaRate);
-    } else if (rate < UNLIMITED) {
-      rate *= 1 + climb;
-      climb = Math.min(1, climb * CLIMB_GROWTH);
-      rate = rate >= quotaRate ? UNLIMITED : rate;
+      return;
     }
-  }
-
-  private boolean exceedsNoise(Traffic traffic) {
-    double expected = quietSent == 0 ? 0 : traffic.sent() * quietRefused / quietSent;
-    return traffic.refused()
-        > 1.2 * expected + 3 * Math.sqrt(expected) + NEGLIGIBLE_SHARE * traffic.sent();
+    // Above the ceiling, a few more refusals may be the limit itself, and must not pass for noise.
+    boolean usual = noise.isUsual(traffic);
+    if (usual || rate <= ceiling || rate == UNLIMITED) {
+      noise.learn(traffic);
+    }
+    if (rate < UNLIMITED) {
+      lastGoodRate = usual ? Math.min(rate, traffic.sentPerSecond()) : lastGoodRate;
+      raise(quotaRate);
+    }
   }
 
   private void cut(Traffic traffic, boolean heavy, double quotaRate) {
     // A few refusals in light traffic say little about the limit, so they at most halve the rate.
     double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * traffic.sentPerSecond());
     double least = Math.max(LEAST_RATE, (heavy ? traffic.sentPerSecond() : allowed) / 2);
-    lastAccepted = traffic.acceptedPerSecond();
-    rate = Math.min(allowed, Math.max(least, lastAccepted * BELOW_ACCEPTED));
-    climb = FIRST_CLIMB;
+    boolean shut = traffic.refusedShare() >= SHUT_SHARE;
+    boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
+    // Where refusals use up the gateway's window too, far less is accepted than it could take.
+    ceiling = Math.max(traffic.acceptedPerSecond(), lastGoodRate);
+    rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
+    climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
+    restSeconds = wasTry ? (int) Math.min(LONGEST_REST_SECONDS, REQUESTS_BETWEEN_TRIES / rate) : 0;
+    lastGoodRate = 0;
     settling = true;
+  }
+
+  private void raise(double quotaRate) {
+    if (restSeconds > 0) {
+      restSeconds--;
+      return;
+    }
+    rate *= 1 + climb;
+    boolean nearCeiling = Math.abs(rate - ceiling) < NEAR_CEILING * ceiling;
+    climb = Math.min(nearCeiling ? CAREFUL_CLIMB : FASTEST_CLIMB, climb * CLIMB_GROWTH);
+    if (rate >= quotaRate) {
+      rate = UNLIMITED;
+      lastGoodRate = 0;
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,8 +55,9 @@ public final class Keeper {
     this.dealer = dealer;
   }
 
-  public boolean isInOffice() {
-    return term != null;
+  /** The number of the last ledger that it won, while it is in office. */
+  public OptionalLong ledger() {
+    return term == null ? OptionalLong.empty() : OptionalLong.of(term.ledger().number());
   }
 
   /** Tries to win the number after the newest ledger, or the first if there is none. */
@@ -131,7 +133,7 @@ public final class Keeper {
     term = new Term(dealer, first, started, environment.now());
     catalogRead = NEVER;
     var news = new NewKeeper(first.number());
-    environment.send(self, news);
+
     first.view().members().forEach(member -> environment.send(member.peer(), news));
   }
 

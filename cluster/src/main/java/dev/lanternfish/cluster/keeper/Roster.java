@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.keeper;
 
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
 import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
@@ -19,6 +20,7 @@ final class Roster {
     final Member member;
     Load load = Load.NONE;
     List<String> unreachable = List.of();
+    long heardAt = NEVER;
     long deadline;
 
     Entry(Member member, long deadline) {
@@ -33,6 +35,12 @@ final class Roster {
   /** Starts with a predecessor's members, each of which gets the full time to be heard. */
   Roster(List<Member> inherited, long now) {
     inherited.forEach(member -> byName.put(member.name(), new Entry(member, now + SILENCE)));
+  }
+
+  /** Whether a member was heard a moment ago, and is not just waiting to be dropped. */
+  boolean isPlainlyAlive(Member member, long now) {
+    Entry entry = byName.get(member.name());
+    return entry != null && entry.heardAt > now - RECONNECT;
   }
 
   /** Another node that has this one's name and may be alive. One at the same address is not. */
@@ -53,6 +61,7 @@ final class Roster {
       changes++;
     }
     entry.load = beat.load();
+    entry.heardAt = now;
     entry.deadline = now + SILENCE;
   }
 

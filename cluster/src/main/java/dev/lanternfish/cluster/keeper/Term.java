@@ -108,7 +108,7 @@ final class Term {
   Optional<Message> answer(Heartbeat beat, long now) {
     Optional<Member> rival = roster.rival(beat.member().peer());
     if (rival.isPresent()) {
-      return Optional.of(new NameTaken(rival.get()));
+      return rival.filter(member -> roster.isPlainlyAlive(member, now)).map(NameTaken::new);
     }
     if (beat.hearsKeeper()) {
       roster.heard(beat, now);

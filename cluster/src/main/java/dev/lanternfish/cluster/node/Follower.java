@@ -2,6 +2,7 @@ package dev.lanternfish.cluster.node;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.RECONNECT;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
@@ -40,6 +41,7 @@ final class Follower {
   private long lastAnswered = NEVER;
   private long cooledSince = Long.MAX_VALUE;
   private long nameTakenSince = NEVER;
+  private long nameTakenAt = NEVER;
 
   Follower(
       Environment environment,
@@ -110,9 +112,8 @@ final class Follower {
     boolean wasHearing = search.hearsKeeper();
     adopted = renewal.ledger();
     lastAnswered = renewal.askedAt();
-    nameTakenSince = NEVER;
     allowances.renew(renewal);
-    search.onAnswer(from, renewal.ledger());
+    search.onRenewal(from, renewal);
     KnownView before = known;
     if (renewal.view() != null) {
       known = before.after(renewal.view());
@@ -128,12 +129,12 @@ final class Follower {
     }
   }
 
-  /** The holder of the name may be this node's own last life, which is dropped in time. */
+  /** Gives up only on a steady rival: this node's own last life may linger for a while. */
   void onNameTaken(NameTaken taken) {
     long now = environment.now();
-    if (nameTakenSince == NEVER) {
-      nameTakenSince = now;
-    } else if (now - nameTakenSince > 3 * SILENCE) {
+    nameTakenSince = now - nameTakenAt > RECONNECT ? now : nameTakenSince;
+    nameTakenAt = now;
+    if (now - nameTakenSince > 2 * SILENCE) {
       joined.completeExceptionally(
           new SqlException(
               SqlState.DUPLICATE_OBJECT,

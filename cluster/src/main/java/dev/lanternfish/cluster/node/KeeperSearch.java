@@ -1,10 +1,10 @@
 package dev.lanternfish.cluster.node;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.LAST_OF_HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
-import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER_WHILE_HEARD;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import dev.lanternfish.cluster.Member;
@@ -12,9 +12,11 @@ import dev.lanternfish.cluster.keeper.Keeper;
 import dev.lanternfish.cluster.keeper.Ledger;
 import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message.Renewal;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ final class KeeperSearch {
   private long heardAt = NEVER;
   private long changedAt = NEVER;
   private long readAt = NEVER;
+  private boolean stuck;
   private boolean reading;
   private boolean failing;
 
@@ -63,9 +66,10 @@ final class KeeperSearch {
     return environment.now() - heardAt < TAKEOVER + 2 * HEARTBEAT;
   }
 
-  void onAnswer(Peer from, long ledger) {
+  void onRenewal(Peer from, Renewal renewal) {
     heardAt = environment.now();
-    learn(from, ledger);
+    learn(from, renewal.ledger());
+    stuck = from.equals(keeper) && renewal.leaseNanos() < LAST_OF_HOLD;
   }
 
   /** Notes that a peer has won the ledger of that number. */
@@ -78,6 +82,7 @@ final class KeeperSearch {
     progressAt = environment.now();
     if (!winner.equals(keeper)) {
       keeper = winner;
+      stuck = false;
       changedAt = progressAt;
       onNewKeeper.run();
     }
@@ -86,10 +91,11 @@ final class KeeperSearch {
   void tick() {
     long now = environment.now();
     boolean eager = isCoordinator() || heardAt == NEVER;
-    boolean stuck = isCoordinator() && now - progressAt >= TAKEOVER_WHILE_HEARD;
+    OptionalLong own = office.ledger();
+    own.ifPresent(ledger -> learn(self.peer(), ledger));
     if (reading
-        || office.isInOffice()
-        || (now - heardAt < SILENT && !stuck)
+        || own.isPresent()
+        || (now - heardAt < SILENT && !(stuck && isCoordinator()))
         || now - readAt < (eager && !failing ? EAGER_PERIOD : IDLE_PERIOD)) {
       return;
     }
@@ -122,10 +128,10 @@ final class KeeperSearch {
     if (ledger.keeper().hasAddressOf(self.peer())) {
       return true;
     }
-    long unchanged = readAt - progressAt;
+
     boolean silent = readAt - heardAt >= SILENT;
     boolean cutOff = !ledger.hearsWorkers() && readAt - Math.max(heardAt, changedAt) >= TAKEOVER;
-    return cutOff || unchanged >= (silent ? TAKEOVER : TAKEOVER_WHILE_HEARD);
+    return stuck || cutOff || (silent && readAt - progressAt >= TAKEOVER);
   }
 
   private boolean isCoordinator() {

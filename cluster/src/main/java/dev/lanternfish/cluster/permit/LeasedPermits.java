@@ -30,10 +30,10 @@ public final class LeasedPermits implements Permits {
   private static final long TOKEN_CATCH_UP = SECOND;
 
   /** The weight of the newest request in the running share of refusals. */
-  private static final double NEWEST = 1.0 / 16;
+  private static final double NEWEST = 1.0 / 8;
 
   /** Above this share, each refusal costs some turns: the keeper's back-off takes a second. */
-  private static final double BRAKE_SHARE = 0.5;
+  private static final double BRAKE_SHARE = 0.6;
 
   private static final int BRAKE_TURNS = 16;
 

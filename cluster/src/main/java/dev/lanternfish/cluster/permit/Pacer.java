@@ -32,8 +32,11 @@ final class Pacer {
     return readyAt;
   }
 
+  /** A heavy request may have waited long for room in the window, which counts toward its cost. */
   void spend(long units, long now) {
-    readyAt = Math.max(readyAt, now - catchUpNanos) + (long) (units * nanosPerUnit);
+    long cost = (long) (units * nanosPerUnit);
+    long credit = catchUpNanos + (long) (Math.max(0, units - 1) * nanosPerUnit);
+    readyAt = Math.max(readyAt, now - credit) + cost;
   }
 
   /** Lets the next turns pass unused, for a second at most. */

@@ -28,8 +28,8 @@ public final class Timing {
   /** A coordinator takes over from a keeper that is silent and has written nothing for so long. */
   public static final long TAKEOVER = LEDGER_PERIOD + 2 * HEARTBEAT;
 
-  /** Likewise from one that still answers, before its hold runs out. */
-  public static final long TAKEOVER_WHILE_HEARD = HOLD - 2 * SECOND;
+  /** It also takes over from one whose leases show that less than this is left of its hold. */
+  public static final long LAST_OF_HOLD = 2 * SECOND;
 
   /**
    * An owner's lease, from when it asked. It outlasts a takeover, so that the rate does not dip.

@@ -1,0 +1,24 @@
+package dev.lanternfish.cluster.simulation;
+
+/** A mistake planted around the real code, to show that the checks would notice. */
+enum Bug {
+  NONE,
+  /** Permits cool from the send, as if that were the arrival. */
+  COOL_FROM_SEND,
+  /** The kernel keeps trying to deliver a request for as long as a cut lasts. */
+  NO_DELIVERY_TIMEOUT,
+  /** An owner goes on sending after its lease has ended. */
+  ENDLESS_QUOTA_LEASE,
+  /** An owner counts its lease from when the renewal came, not from when it asked. */
+  QUOTA_LEASE_FROM_RECEIPT,
+  /** Likewise for the holder of a statement's lease. */
+  STATEMENT_LEASE_FROM_RECEIPT,
+  /** An owner that gives up permits does not report those that are still cooling. */
+  COOLING_NOT_REPORTED,
+  /** ALTER GATEWAY returns at its commit. */
+  ALTER_RETURNS_EARLY,
+  /** The store lets a second writer win the same number. */
+  TWO_WINNERS,
+  /** A write whose reply was lost is taken to have failed. */
+  UNCLEAR_WRITE_IS_FAILURE
+}

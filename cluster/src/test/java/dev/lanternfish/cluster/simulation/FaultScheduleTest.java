@@ -1,0 +1,56 @@
+package dev.lanternfish.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cluster.simulation.Schedule.Outcome;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code -Dschedules=N} runs more seeds, and {@code -DfirstSeed=S} starts elsewhere. */
+class FaultScheduleTest {
+  private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final long SCHEDULES = Long.getLong("schedules", 2000);
+  private static final int AT_ONCE = 32;
+
+  @Test
+  void everyPromiseHoldsAndTheRateReturns() {
+    assertThat(firstWith("", Bug.NONE)).isEmpty();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 16; seed++) {
+      assertThat(Schedule.run(seed, Bug.NONE)).isEqualTo(Schedule.run(seed, Bug.NONE));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COOL_FROM_SEND, over the quota",
+    "NO_DELIVERY_TIMEOUT, over the quota",
+    "ENDLESS_QUOTA_LEASE, over the quota",
+    "QUOTA_LEASE_FROM_RECEIPT, over the quota",
+    "COOLING_NOT_REPORTED, over the quota",
+    "ALTER_RETURNS_EARLY, over the quota",
+    "STATEMENT_LEASE_FROM_RECEIPT, after its statement ended",
+    "TWO_WINNERS, an acknowledged commit is missing",
+    "UNCLEAR_WRITE_IS_FAILURE, a commit that failed is visible"
+  })
+  void catchesAPlantedBug(Bug bug, String symptom) {
+    Optional<Outcome> caught = firstWith(symptom, bug);
+    assertThat(caught).isPresent();
+    System.out.printf("%s is caught by seed %d%n", bug, caught.get().seed());
+  }
+
+  private static Optional<Outcome> firstWith(String symptom, Bug bug) {
+    return LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES)
+        .boxed()
+        .gather(Gatherers.mapConcurrent(AT_ONCE, seed -> Schedule.run(seed, bug)))
+        .filter(outcome -> outcome.violations().stream().anyMatch(found -> found.contains(symptom)))
+        .findFirst();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Draws faults at random. They overlap, and each is over within {@link #LONGEST}. */
+final class Faults {
+  static final long LONGEST = 12 * SECOND;
+
+  private enum Kind {
+    KILL,
+    KILL_ALL,
+    STOP,
+    PAUSE,
+    ISOLATE,
+    SPLIT,
+    ONE_WAY_CUT,
+    GATEWAY_CUT,
+    GATEWAY_CUT_THEN_KILL,
+    GATEWAY_CUT_FOR_ALL,
+    STORE_CUT,
+    STORE_CUT_FOR_ALL,
+    FLAKY_STORE,
+    ERRATIC_NETWORK,
+    WALL_CLOCK_STEP
+  }
+
+  final List<String> history = new ArrayList<>();
+  private final World world;
+  private final Timeline time;
+  private final List<Kind> kinds = new ArrayList<>();
+  private long quietAt;
+
+  /** Each schedule uses only some kinds, so that rare pairs of them meet often. */
+  Faults(World world) {
+    this.world = world;
+    this.time = world.time;
+    for (long count = time.between(1, 6); count > 0; count--) {
+      kinds.add(time.anyOf(List.of(Kind.values())));
+    }
+  }
+
+  /** Injects faults for so long, and then runs on until the last is over. */
+  void runFor(long nanos) {
+    long end = time.now() + nanos;
+    long meanGap = nanos / time.between(3, 12);
+    while (time.now() < end) {
+      inject(time.anyOf(kinds));
+      time.runFor(time.between(0, 2 * meanGap));
+    }
+    time.runFor(Math.max(0, quietAt - time.now()));
+  }
+
+  private void inject(Kind kind) {
+    Machine victim = time.chance(0.3) ? world.keeper() : time.anyOf(world.machines);
+    long lasts = time.between(10 * MILLISECOND, time.chance(0.5) ? 3 * SECOND : LONGEST);
+    long until = time.now() + lasts;
+    quietAt = Math.max(quietAt, until);
+    history.add(
+        "%.3f s: %s %s for %.3f s".formatted(time.now() / 1e9, kind, victim.name, lasts / 1e9));
+    switch (kind) {
+      case KILL -> kill(victim, lasts);
+      case KILL_ALL -> world.machines.forEach(machine -> kill(machine, time.between(0, lasts)));
+      case STOP -> stop(victim, lasts);
+      case PAUSE -> victim.node().pause(lasts);
+      case ISOLATE -> {
+        separate(List.of(victim), lasts);
+        victim.toGateway.cutUntil(time.chance(0.5) ? until : 0);
+        victim.toStore.cutUntil(time.chance(0.5) ? until : 0);
+      }
+      case SPLIT -> separate(world.machines.stream().filter(_ -> time.chance(0.5)).toList(), lasts);
+      case ONE_WAY_CUT -> world.network.cut(victim, time.anyOf(world.machines), lasts);
+      case GATEWAY_CUT -> victim.toGateway.cutUntil(until);
+      case GATEWAY_CUT_THEN_KILL -> {
+        victim.toGateway.cutUntil(until);
+        time.after(lasts / 4, () -> kill(victim, lasts / 2));
+      }
+      case GATEWAY_CUT_FOR_ALL -> world.machines.forEach(all -> all.toGateway.cutUntil(until));
+      case STORE_CUT -> victim.toStore.cutUntil(until);
+      case STORE_CUT_FOR_ALL -> world.machines.forEach(all -> all.toStore.cutUntil(until));
+      case FLAKY_STORE -> world.store.makeFlaky(time.random.nextDouble(0.05, 0.6), lasts);
+      case ERRATIC_NETWORK -> world.network.makeErratic(lasts);
+      case WALL_CLOCK_STEP -> world.store.stepWallClock(time.between(-3600, 3600) * SECOND);
+    }
+  }
+
+  private void kill(Machine machine, long downFor) {
+    machine.kill(time.chance(0.3));
+    time.after(downFor, machine::start);
+  }
+
+  private void stop(Machine machine, long downFor) {
+    Node node = machine.node();
+    Runnable exit =
+        () -> {
+          if (machine.node() == node) {
+            machine.kill(false);
+          }
+        };
+    node.control.drain().thenRun(exit);
+    time.after(downFor, exit);
+    time.after(downFor, machine::start);
+  }
+
+  private void separate(List<Machine> side, long nanos) {
+    for (Machine inside : side) {
+      for (Machine outside : world.machines) {
+        if (!side.contains(outside)) {
+          world.network.cut(inside, outside, nanos);
+          world.network.cut(outside, inside, nanos);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.lanternfish.cluster.simulation;
+
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.net.Peer;
+
+/** A host: it outlives the processes that run on it, and has its own paths to the outside. */
+final class Machine {
+  final String name;
+  final Role role;
+  final Path toGateway = new Path();
+  final Path toStore = new Path();
+  private final World world;
+  private Node node;
+  private int lives;
+  private boolean poweredOff;
+
+  Machine(World world, String name, Role role) {
+    this.world = world;
+    this.name = name;
+    this.role = role;
+  }
+
+  /** The newest process, which may be dead. Null before the first start. */
+  Node node() {
+    return node;
+  }
+
+  boolean isUp() {
+    return node != null && node.isAlive();
+  }
+
+  /** Whether the kernel answers that nothing listens for that peer. */
+  boolean refuses(Peer peer) {
+    return isUp() ? !node.member.peer().equals(peer) : !poweredOff;
+  }
+
+  void start() {
+    if (!isUp()) {
+      int port = world.time.chance(0.5) ? 1 : 2 + lives;
+      var peer = new Peer(name, ++lives, name, port);
+      node = new Node(world, this, new Member(peer, role, Member.State.ACTIVE, 0, 0));
+      world.onStart(node);
+    }
+  }
+
+  /** Kills the process. Its peers hear of that from the kernel, unless the power went too. */
+  void kill(boolean powerLoss) {
+    if (isUp()) {
+      node.die();
+      poweredOff = powerLoss;
+      if (!powerLoss) {
+        world.network.resetConnections(node);
+      }
+    }
+  }
+}

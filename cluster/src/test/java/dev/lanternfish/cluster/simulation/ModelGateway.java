@@ -1,0 +1,62 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The gateway: it records what arrives, and refuses what is over a limit of its own. */
+final class ModelGateway {
+  /**
+   * One request.
+   *
+   * @param late written by a process that froze after it had checked its lease
+   */
+  record Arrival(long at, long answeredAt, long tokens, boolean refused, boolean late) {}
+
+  final List<Arrival> arrivals = new ArrayList<>();
+  private final Timeline time;
+  private final Deque<Long> lastSecond = new ArrayDeque<>();
+  private long perSecond = Long.MAX_VALUE;
+  private boolean refusalsCount;
+  private double randomRefusals;
+
+  ModelGateway(Timeline time) {
+    this.time = time;
+  }
+
+  void limit(long perSecond, boolean refusalsCount) {
+    this.perSecond = perSecond;
+    this.refusalsCount = refusalsCount;
+  }
+
+  void refuseAtRandom(double share) {
+    randomRefusals = share;
+  }
+
+  Arrival arrive(long tokens, boolean late) {
+    long now = time.now();
+    while (!lastSecond.isEmpty() && lastSecond.getFirst() <= now - SECOND) {
+      lastSecond.removeFirst();
+    }
+    boolean overLimit = lastSecond.size() >= perSecond;
+    if (!overLimit || refusalsCount) {
+      lastSecond.addLast(now);
+    }
+    boolean refused = overLimit || time.chance(randomRefusals);
+    long latency = refused ? 0 : time.between(100 * MILLISECOND, 500 * MILLISECOND);
+    arrivals.add(new Arrival(now, now + latency, tokens, refused, late));
+    return arrivals.getLast();
+  }
+
+  List<Arrival> inLast(long nanos) {
+    int first = arrivals.size();
+    while (first > 0 && arrivals.get(first - 1).at() > time.now() - nanos) {
+      first--;
+    }
+    return List.copyOf(arrivals.subList(first, arrivals.size()));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.cluster.protocol.Timing.TICK;
+
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.node.ControlNode;
+import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One process: the real control plane, on a clock of its own that starts anywhere and drifts. */
+final class Node implements Environment {
+  private static final double MOST_DRIFT = 0.0005;
+
+  final Machine machine;
+  final Member member;
+  final ObjectStore store;
+  final ControlNode control;
+  private final World world;
+  private final long clockOrigin;
+  private final double drift;
+  private Catalog catalog;
+  private long diedAt = Long.MAX_VALUE;
+  private long pausedUntil;
+
+  Node(World world, Machine machine, Member member) {
+    this.world = world;
+    this.machine = machine;
+    this.member = member;
+    this.clockOrigin = world.time.between(0, 1_000_000 * SECOND);
+    this.drift = world.time.random.nextDouble(-MOST_DRIFT, MOST_DRIFT);
+    this.store = world.store.seenFrom(this);
+    this.control =
+        new ControlNode(this, member, store, this::quotas, world.dealer, () -> Load.NONE);
+    after(0, this::tick);
+  }
+
+  boolean isAlive() {
+    return diedAt == Long.MAX_VALUE;
+  }
+
+  long diedAt() {
+    return diedAt;
+  }
+
+  void die() {
+    diedAt = world.time.now();
+  }
+
+  long pausedUntil() {
+    return pausedUntil;
+  }
+
+  void pause(long nanos) {
+    pausedUntil = Math.max(pausedUntil, world.time.now() + nanos);
+  }
+
+  /** Runs a step later, if the process still lives, and not while it is paused. */
+  void after(long nanos, Runnable step) {
+    world.time.after(
+        nanos,
+        () -> {
+          if (!isAlive()) {
+            return;
+          }
+          if (world.time.now() < pausedUntil) {
+            after(pausedUntil - world.time.now(), step);
+          } else {
+            step.run();
+          }
+        });
+  }
+
+  @Override
+  public long now() {
+    return clockOrigin + world.time.now() + (long) (world.time.now() * drift);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(0, task);
+  }
+
+  @Override
+  public void send(Peer to, Message message) {
+    world.network.send(this, to, message);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> background(Supplier<T> work) {
+    var result = new CompletableFuture<T>();
+    after(
+        world.store.latency(machine),
+        () -> {
+          Runnable outcome;
+          try {
+            T value = work.get();
+            outcome = () -> result.complete(value);
+          } catch (RuntimeException e) {
+            outcome = () -> result.completeExceptionally(e);
+          }
+          after(world.store.latency(machine), outcome);
+        });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
+    throw new UnsupportedOperationException("loads are not simulated");
+  }
+
+  private Quotas quotas() {
+    catalog = catalog == null ? new Catalog(store) : catalog;
+    return Quotas.of(catalog.snapshot());
+  }
+
+  private void tick() {
+    control.tick();
+    after(TICK + world.time.between(0, MILLISECOND), this::tick);
+  }
+}

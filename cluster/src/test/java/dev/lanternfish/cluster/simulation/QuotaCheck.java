@@ -1,0 +1,116 @@
+package dev.lanternfish.cluster.simulation;
+
+import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.protocol.Timing;
+import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
+
+/** Judges the arrivals at the gateway against the quotas that administrators set. */
+final class QuotaCheck {
+  private static final class Setting {
+    final long version;
+    final long committedAt;
+    final Quota quota;
+    long replacedAt = Long.MAX_VALUE;
+
+    Setting(Quotas quotas, long committedAt) {
+      this.version = quotas.catalogVersion();
+      this.committedAt = committedAt;
+      this.quota = quotas.byGateway().get(World.GATEWAY);
+    }
+  }
+
+  private final World world;
+  private final Catalog catalog;
+  private final List<Setting> settings = new ArrayList<>();
+
+  QuotaCheck(World world) {
+    this.world = world;
+    this.catalog = new Catalog(world.store.truth());
+    world.store.onCatalogWrite(this::readCatalog);
+    readCatalog();
+  }
+
+  Quota quota() {
+    return settings.getLast().quota;
+  }
+
+  /** An ALTER GATEWAY that committed this version has returned. */
+  void inForce(long version) {
+    for (int i = 1; i < settings.size() && settings.get(i).version <= version; i++) {
+      Setting replaced = settings.get(i - 1);
+      replaced.replacedAt = Math.min(replaced.replacedAt, world.time.now());
+    }
+  }
+
+  /** Requests written late are left out: the quota holds back a slack for them. */
+  void checkEveryWindow() {
+    List<Arrival> arrivals =
+        world.gateway.arrivals.stream().filter(arrival -> !arrival.late()).toList();
+    checkWindows(arrivals, "requests a second", 1, Quota::requestsPerSecond, _ -> 1);
+    checkWindows(arrivals, "requests a minute", 60, Quota::requestsPerMinute, _ -> 1);
+    checkWindows(arrivals, "tokens a minute", 60, Quota::tokensPerMinute, Arrival::tokens);
+    checkInFlight(arrivals);
+  }
+
+  private void checkWindows(
+      List<Arrival> arrivals,
+      String unit,
+      long seconds,
+      ToLongFunction<Quota> limit,
+      ToLongFunction<Arrival> weight) {
+    long sum = 0;
+    int first = 0;
+    for (Arrival last : arrivals) {
+      sum += weight.applyAsLong(last);
+      while (arrivals.get(first).at() <= last.at() - seconds * Timing.SECOND) {
+        sum -= weight.applyAsLong(arrivals.get(first++));
+      }
+      if (!isWithin(sum, limit, arrivals.get(first).at(), last.at(), unit)) {
+        return;
+      }
+    }
+  }
+
+  private void checkInFlight(List<Arrival> arrivals) {
+    PriorityQueue<Long> answers = new PriorityQueue<>();
+    for (Arrival last : arrivals) {
+      answers.add(last.answeredAt());
+      while (!answers.isEmpty() && answers.peek() <= last.at()) {
+        answers.poll();
+      }
+      long oldest = last.at() - Timing.SECOND / 2;
+      if (!isWithin(answers.size(), Quota::maxInFlight, oldest, last.at(), "requests in flight")) {
+        return;
+      }
+    }
+  }
+
+  /** A quota may apply from its commit until the ALTER GATEWAY that replaces it returns. */
+  private boolean isWithin(
+      long amount, ToLongFunction<Quota> limit, long from, long to, String unit) {
+    long most = 0;
+    for (Setting setting : settings) {
+      if (setting.committedAt <= to && setting.replacedAt >= from) {
+        long value = limit.applyAsLong(setting.quota);
+        most = Math.max(most, value == Quota.NONE ? Long.MAX_VALUE : value);
+      }
+    }
+    if (amount > most) {
+      world.check(false, "%d %s by %.3f s, over the quota of %d", amount, unit, to / 1e9, most);
+    }
+    return amount <= most;
+  }
+
+  private void readCatalog() {
+    var setting = new Setting(Quotas.of(catalog.snapshot()), world.time.now());
+    if (settings.isEmpty() || !setting.quota.equals(quota())) {
+      settings.add(setting);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.core.model.Quota.NONE;
+
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * One seeded run: a small cluster under full load meets faults, heals, and must return to its full
+ * rate. Quotas are small and shared among several owners, which keeps a run to a few milliseconds.
+ */
+final class Schedule {
+  /** What went wrong, if anything, and enough else to tell two runs apart. */
+  record Outcome(long seed, List<String> violations, List<String> faults, int requests) {}
+
+  private enum Binding {
+    REQUESTS_PER_SECOND(1),
+    IN_FLIGHT(1),
+    REQUESTS_PER_MINUTE(60),
+    TOKENS_PER_MINUTE(60);
+
+    final long window;
+
+    Binding(long seconds) {
+      window = seconds * SECOND;
+    }
+  }
+
+  private static final long MEAN_LATENCY = 300 * MILLISECOND;
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final Binding binding;
+  private final World world;
+
+  private Schedule(long seed, Bug bug) {
+    this.seed = seed;
+    this.random = new SplittableRandom(~seed);
+    this.binding =
+        switch ((int) (seed % 16)) {
+          case 13 -> Binding.IN_FLIGHT;
+          case 14 -> Binding.REQUESTS_PER_MINUTE;
+          case 15 -> Binding.TOKENS_PER_MINUTE;
+          default -> Binding.REQUESTS_PER_SECOND;
+        };
+    var dealer = new Dealer(binding == Binding.REQUESTS_PER_MINUTE ? 2 : 15);
+    this.world = new World(seed, bug, dealer, drawQuota());
+  }
+
+  /** Quickest on a virtual thread, from which handing over to a fiber costs least. */
+  static Outcome run(long seed, Bug bug) {
+    return new Schedule(seed, bug).run();
+  }
+
+  private Outcome run() {
+    var quotas = new QuotaCheck(world);
+    var committers = new Committers(world, quotas, this::drawQuota);
+    var statements = new Statements(world, SECOND, 2);
+    var faults = new Faults(world);
+    Sender.install(world, this::drawTokens, MILLISECOND);
+    world.start(random.nextInt(1, 4), random.nextInt(1, 5));
+
+    world.time.runFor(2 * SECOND + binding.window / 2);
+    faults.runFor(12 * SECOND + binding.window);
+    committers.stopAltering();
+    // The slowest way back: messages 6 s late, a new keeper's wait of 9 s, and then one window.
+    world.time.runFor(16 * SECOND + binding.window);
+    statements.expectCalm();
+    int commits = committers.acknowledgedCount();
+    long measured = Math.max(binding.window, 4 * SECOND);
+    world.time.runFor(measured);
+
+    checkFullRate(quotas.quota(), measured);
+    checkMembers();
+    quotas.checkEveryWindow();
+    world.time.runFor(3 * SECOND);
+    world.check(committers.acknowledgedCount() > commits, "commits did not resume");
+    committers.finish();
+    return new Outcome(seed, world.violations, faults.history, world.gateway.arrivals.size());
+  }
+
+  private Quota drawQuota() {
+    return switch (binding) {
+      case REQUESTS_PER_SECOND -> new Quota(random.nextLong(10, 70), NONE, NONE, NONE);
+      case IN_FLIGHT -> new Quota(NONE, NONE, NONE, random.nextLong(10, 300));
+      case REQUESTS_PER_MINUTE -> new Quota(NONE, random.nextLong(60, 500), NONE, NONE);
+      case TOKENS_PER_MINUTE -> new Quota(60, NONE, random.nextLong(2, 12) * 1_000_000, NONE);
+    };
+  }
+
+  private long drawTokens() {
+    return random.nextInt(50) == 0 ? 200_000 : random.nextLong(1000, 30_000);
+  }
+
+  private void checkFullRate(Quota quota, long nanos) {
+    List<Arrival> recent = world.gateway.inLast(nanos);
+    double windows = (double) nanos / binding.window;
+    double use =
+        switch (binding) {
+          case REQUESTS_PER_SECOND -> recent.size() / windows / quota.requestsPerSecond();
+          case REQUESTS_PER_MINUTE -> recent.size() / windows / quota.requestsPerMinute();
+          case TOKENS_PER_MINUTE ->
+              recent.stream().mapToLong(Arrival::tokens).sum() / windows / quota.tokensPerMinute();
+          case IN_FLIGHT -> recent.size() * (double) MEAN_LATENCY / nanos / quota.maxInFlight();
+        };
+    world.check(use >= 0.85, "only %.0f%% of %s is used after the faults", 100 * use, quota);
+  }
+
+  private void checkMembers() {
+    List<Member> all = world.machines.stream().map(machine -> machine.node().member).toList();
+    for (Machine machine : world.machines) {
+      List<Member> seen = machine.node().control.members();
+      world.check(seen.equals(all), "%s sees %s as the members", machine.name, seen);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.Permits.Permit;
+import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import java.util.function.LongSupplier;
+
+/** A worker that always has more to send, and the kernel under it. */
+final class Sender {
+  private static final long DELIVERY_TIMEOUT = Permits.DELIVERY_TIMEOUT.toNanos();
+
+  private final World world;
+  private final Timeline time;
+  private final Node node;
+  private final Permits permits;
+  private final LongSupplier sizes;
+  private final long oneWay;
+  private long nextTokens;
+
+  private Sender(World world, Node node, LongSupplier sizes, long oneWay) {
+    this.world = world;
+    this.time = world.time;
+    this.node = node;
+    this.permits = node.control.permits(World.GATEWAY);
+    this.sizes = sizes;
+    this.oneWay = oneWay;
+    this.nextTokens = sizes.getAsLong();
+  }
+
+  /**
+   * @param sizes gives each request's tokens
+   * @param oneWay the longest that a packet takes to or from the gateway
+   */
+  static void install(World world, LongSupplier sizes, long oneWay) {
+    world.install(
+        node -> {
+          if (node.member.role() == Role.WORKER) {
+            node.after(0, new Sender(world, node, sizes, oneWay)::sendWhatIsAllowed);
+          }
+        });
+  }
+
+  private void sendWhatIsAllowed() {
+    permits.setReachable(node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
+    for (Permit permit; (permit = permits.tryAcquire(nextTokens)) != null; ) {
+      send(permit, nextTokens);
+      nextTokens = sizes.getAsLong();
+    }
+    long lateTimer = time.between(0, MILLISECOND);
+    node.after(permits.nanosUntilRetry(nextTokens) + lateTimer, this::sendWhatIsAllowed);
+  }
+
+  private void send(Permit permit, long tokens) {
+    if (world.bug == Bug.COOL_FROM_SEND) {
+      permit.delivered();
+    }
+    // A pause can begin between the check of the lease and the write.
+    long checked = time.now();
+    node.after(MILLISECOND / 10, () -> write(permit, tokens, time.now() - checked > MILLISECOND));
+  }
+
+  /** From here on the kernel has the request, and delivers it even if the process dies. */
+  private void write(Permit permit, long tokens, boolean late) {
+    long delay = packetDelay();
+    if (delay > DELIVERY_TIMEOUT && world.bug != Bug.NO_DELIVERY_TIMEOUT) {
+      node.after(DELIVERY_TIMEOUT, permit::finished);
+      return;
+    }
+    time.after(
+        delay,
+        () -> {
+          Arrival arrival = world.gateway.arrive(tokens, late);
+          long back = packetDelay();
+          node.after(back, permit::delivered);
+          node.after(
+              back + arrival.answeredAt() - arrival.at(),
+              arrival.refused() ? permit::refused : permit::finished);
+        });
+  }
+
+  private long packetDelay() {
+    return node.machine.toGateway.delay(time.now()) + time.between(oneWay / 2, oneWay);
+  }
+}

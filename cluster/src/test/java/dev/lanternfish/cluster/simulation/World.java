@@ -1,0 +1,83 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Machines, a network, a store and a gateway, on one timeline. */
+final class World {
+  static final String GATEWAY = "main";
+
+  final Timeline time;
+  final Bug bug;
+  final Dealer dealer;
+  final Network network;
+  final Store store;
+  final ModelGateway gateway;
+  final List<Machine> machines = new ArrayList<>();
+  final List<String> violations = new ArrayList<>();
+  private final List<Consumer<Node>> programs = new ArrayList<>();
+
+  World(long seed, Bug bug, Dealer dealer, Quota quota) {
+    this.time = new Timeline(seed);
+    this.bug = bug;
+    this.dealer = dealer;
+    this.network = new Network(this);
+    this.store = new Store(this);
+    this.gateway = new ModelGateway(time);
+    new Catalog(store.truth()).commit(_ -> setQuota(quota));
+  }
+
+  static Change setQuota(Quota quota) {
+    URI url = URI.create("http://gateway.invalid/v1");
+    return Change.NONE.put(
+        "gateway/" + GATEWAY,
+        new Gateway(GATEWAY, url, quota, null, Duration.ofMinutes(1), Gateway.Http.AUTO));
+  }
+
+  /** Runs a program on every node from now on, at each start. */
+  void install(Consumer<Node> program) {
+    programs.add(program);
+  }
+
+  void start(int coordinators, int workers) {
+    for (int i = 0; i < coordinators + workers; i++) {
+      Machine machine =
+          i < coordinators
+              ? new Machine(this, "coordinator-" + i, Role.COORDINATOR)
+              : new Machine(this, "worker-" + (i - coordinators), Role.WORKER);
+      machines.add(machine);
+      network.add(machine);
+      time.after(time.between(0, 500 * MILLISECOND), machine::start);
+    }
+  }
+
+  void onStart(Node node) {
+    programs.forEach(program -> program.accept(node));
+  }
+
+  List<Machine> withRole(Role role) {
+    return machines.stream().filter(machine -> machine.role == role).toList();
+  }
+
+  /** The machine that wrote the newest ledger. */
+  Machine keeper() {
+    return store.keeper().map(network::machine).orElse(machines.getFirst());
+  }
+
+  void check(boolean holds, String violation, Object... details) {
+    if (!holds) {
+      violations.add("at %.3f s: ".formatted(time.now() / 1e9) + violation.formatted(details));
+    }
+  }
+}
