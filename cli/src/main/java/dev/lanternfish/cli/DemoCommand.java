@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,12 +34,15 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--quota", description = "The gateway's requests a second.")
   long quota = Math.clamp(500L * CORES, 1000, 15_000);
 
-  @Option(names = "--rows", description = "How many tickets, over three months.")
-  long rows = quota * 40 * MONTHS;
+  @Option(
+      names = "--rows",
+      description = "How many tickets, over three months. By default, half a minute's work.")
+  @Nullable Long rows;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    Tickets tickets = Tickets.of(rows, 1, MONTHS, Tickets.Placement.NATURAL);
+    Tickets tickets =
+        Tickets.of(rows != null ? rows : quota * 40 * MONTHS, 1, MONTHS, Tickets.Placement.NATURAL);
     System.out.printf(
         "Starting a coordinator, %d workers and a fake model service (%,d requests/s, 1%% of them taking 20 to 40 s)%n",
         workers, quota);
@@ -47,7 +51,7 @@ final class DemoCommand implements Callable<Integer> {
       model.client().configure(Map.of("quota", quota));
       LocalCluster cluster = scratch.start(workers, 1);
       try (Sql sql = new Sql(cluster.connect(0))) {
-        System.out.printf("Loading %,d tickets%n", rows);
+        System.out.printf("Loading %,d tickets%n", tickets.rows());
         OvernightJob.defineModel(
             sql, model.client().url(), "requests_per_second = %d, http = '2'".formatted(quota), 1);
         OvernightJob.load(sql, OvernightJob.writeFiles(tickets, scratch.dir().resolve("tickets")));
@@ -61,7 +65,7 @@ final class DemoCommand implements Callable<Integer> {
       throws SQLException, InterruptedException {
     String submit = "SUBMIT JOB " + JOB + " AS\n" + job.statement("digest");
     System.out.println("\n" + submit + ";\n");
-    ProgressBar bar = new ProgressBar(rows - job.tickets().firstOfLastMonth());
+    ProgressBar bar = new ProgressBar(job.tickets().rows() - job.tickets().firstOfLastMonth());
     long start = System.nanoTime();
     sql.run(submit);
     while (true) {

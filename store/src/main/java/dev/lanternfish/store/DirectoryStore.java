@@ -53,7 +53,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public String uri(String key) {
-    return "file://" + root.resolve(key) + (key.endsWith("/") ? "/" : "");
+    return "file://" + root + (root.getNameCount() == 0 ? "" : "/") + key;
   }
 
   @Override
