@@ -1,0 +1,77 @@
+package dev.lanternfish.exec.call;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelCaller;
+import io.airlift.slice.Slice;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
+/** Answers after short random delays, so out of order, except for the texts that it holds. */
+final class FakeCaller implements ModelCaller {
+  private record Asked(int site, String text) {}
+
+  final AtomicInteger closes = new AtomicInteger();
+  private final Queue<Asked> asked = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+  private final Random random = new Random(1);
+  private final BiFunction<CallSite, String, Answer> answers;
+  private Predicate<String> holds = _ -> false;
+
+  FakeCaller(BiFunction<CallSite, String, Answer> answers) {
+    this.answers = answers;
+  }
+
+  synchronized void hold(Predicate<String> texts) {
+    holds = texts;
+  }
+
+  synchronized void release() {
+    holds = _ -> false;
+    held.forEach(Runnable::run);
+  }
+
+  int calls() {
+    return asked.size();
+  }
+
+  List<String> texts(int site) {
+    return asked.stream().filter(each -> each.site() == site).map(Asked::text).toList();
+  }
+
+  @Override
+  public synchronized CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
+    String text = ((Slice) arguments.getFirst()).toStringUtf8();
+    asked.add(new Asked(site.id(), text.substring(0, Math.min(text.length(), 20))));
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Runnable reply =
+        () ->
+            answer.completeAsync(
+                () -> answers.apply(site, text),
+                CompletableFuture.delayedExecutor(random.nextInt(3000), MICROSECONDS, Runnable::run));
+    if (holds.test(text)) {
+      held.add(reply);
+    } else {
+      reply.run();
+    }
+    return answer;
+  }
+
+  @Override
+  public long queueMillis() {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    closes.incrementAndGet();
+  }
+}

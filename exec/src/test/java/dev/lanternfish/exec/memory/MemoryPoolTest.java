@@ -1,0 +1,66 @@
+package dev.lanternfish.exec.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private static final long MB = 1 << 20;
+  private final MemoryPool pool = new MemoryPool(100 * MB);
+
+  @Test
+  void anAdmittedMinimumIsThereWhenThePoolIsFull() {
+    TaskMemory small = pool.account("small", false);
+    assertThat(small.tryAdmit(MB)).isTrue();
+    assertThat(pool.account("large", false).tryAdmit(99 * MB)).isTrue();
+    Reservation reservation = small.reserve(MB);
+    assertThat(reservation.tryResize(MB)).isTrue();
+    assertThat(reservation.tryResize(2 * MB)).isFalse();
+    assertThat(pool.account("late", false).tryAdmit(MB)).isFalse();
+  }
+
+  @Test
+  void growthLeavesRoomToAdmitOthers() {
+    assertThat(pool.account("a", false).reserve().tryResize(61 * MB)).isFalse();
+    assertThat(pool.account("a", false).reserve().tryResize(60 * MB)).isTrue();
+    assertThat(pool.account("b", false).reserve().tryResize(21 * MB)).isFalse();
+    assertThat(pool.account("b", false).reserve().tryResize(20 * MB)).isTrue();
+    assertThat(pool.account("c", false).tryAdmit(20 * MB)).isTrue();
+  }
+
+  @Test
+  void waitingCallsLeaveRoomForPlainSql() {
+    int admitted = 0;
+    while (pool.account("call" + admitted, true).tryAdmit(MB)) {
+      admitted++;
+    }
+    assertThat(admitted).isEqualTo(60);
+    assertThat(pool.account("plain", false).tryAdmit(40 * MB)).isTrue();
+  }
+
+  @Test
+  void aStatementAloneIsAdmittedWhateverItsSize() {
+    assertThat(pool.account("q", true).tryAdmit(90 * MB)).isTrue();
+    assertThat(pool.account("q", true).tryAdmit(90 * MB)).isTrue();
+  }
+
+  @Test
+  void closingATaskFreesAllEvenIfItsOperatorsCloseLater() {
+    TaskMemory task = pool.account("q", false);
+    task.tryAdmit(MB);
+    Reservation reservation = task.reserve(MB);
+    reservation.forceResize(5 * MB);
+    task.close();
+    assertThat(pool.usedBytes()).isZero();
+    reservation.forceResize(9 * MB);
+    reservation.close();
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void whatCannotSpillFailsWithItsName() {
+    assertThatThrownBy(() -> pool.account("q", false).reserve().resize(70 * MB, "a sort"))
+        .hasMessageContaining("a sort needs 70 MB");
+  }
+}
