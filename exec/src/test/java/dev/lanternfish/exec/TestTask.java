@@ -34,7 +34,9 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Runs one fragment on real drivers. Its scan reads the given pages, and the test is its reader. */
+/**
+ * Runs one fragment on real drivers. Its scan reads the given pages, and the test is its reader.
+ */
 public final class TestTask implements AutoCloseable {
   public static final long POOL_BYTES = 64 << 20;
 
@@ -50,7 +52,8 @@ public final class TestTask implements AutoCloseable {
   public TestTask(ModelSettings settings, int drivers, IntFunction<Iterator<Page>> pagesByDriver) {
     this.drivers = drivers;
     this.pagesByDriver = pagesByDriver;
-    context = new TaskContext(statement("q", settings), memory.account("q", true), Path.of("unused"));
+    context =
+        new TaskContext(statement("q", settings), memory.account("q", true), Path.of("unused"));
     result = new PageQueue(context.memory().reserve(), 1 << 16, 1);
   }
 
@@ -61,7 +64,9 @@ public final class TestTask implements AutoCloseable {
   public static Scan scan(SqlType... types) {
     List<Column> columns = List.of(types).stream().map(type -> new Column("c", type)).toList();
     return new Scan(
-        new ScanSource.Coordinator("t", columns), IntStream.range(0, types.length).boxed().toList(), null);
+        new ScanSource.Coordinator("t", columns),
+        IntStream.range(0, types.length).boxed().toList(),
+        null);
   }
 
   public TestTask start(PlanNode root, OperatorPlanner... more) {
@@ -69,15 +74,20 @@ public final class TestTask implements AutoCloseable {
   }
 
   /** As above, with more done to the root's pipeline before the reader. */
-  public TestTask startThen(PlanNode root, BiFunction<Pipeline, TaskPlanner, Pipeline> then, OperatorPlanner... more) {
+  public TestTask startThen(
+      PlanNode root, BiFunction<Pipeline, TaskPlanner, Pipeline> then, OperatorPlanner... more) {
     List<OperatorPlanner> planners = new ArrayList<>(List.of(more));
     planners.add(new StreamingOperators());
     planners.add(
         (_, _) ->
-            Optional.of(new Pipeline(drivers).then(each -> new PagesSource(pagesByDriver.apply(each.driver())))));
+            Optional.of(
+                new Pipeline(drivers)
+                    .then(each -> new PagesSource(pagesByDriver.apply(each.driver())))));
     FragmentPlanner planner = new FragmentPlanner(root, context, drivers, planners);
     planner.end(
-        planner.gather(then.apply(planner.plan(root), planner)).then(_ -> new ExchangeSink.ToAll(List.of(result))));
+        planner
+            .gather(then.apply(planner.plan(root), planner))
+            .then(_ -> new ExchangeSink.ToAll(List.of(result))));
     context.memory().tryAdmit(planner.minimumBytes());
     types = root.types();
     group = planner.createDrivers();

@@ -10,6 +10,7 @@ import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockEncoding;
 import io.trino.spi.block.BlockEncodingSerde;
 import io.trino.spi.block.ByteArrayBlockEncoding;
+import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.block.DictionaryBlockEncoding;
 import io.trino.spi.block.LongArrayBlockEncoding;
 import io.trino.spi.block.RunLengthBlockEncoding;
@@ -63,7 +64,9 @@ public final class PageCodec {
     }
 
     @Override
-    public void writeBlock(SliceOutput out, Block block) {
+    public void writeBlock(SliceOutput out, Block original) {
+      Block block =
+          original instanceof DictionaryBlock dictionary ? dictionary.compact() : original;
       for (int tag = 0; tag < ENCODINGS.size(); tag++) {
         BlockEncoding encoding = ENCODINGS.get(tag);
         if (encoding.getBlockClass() == block.getClass()) {

@@ -48,8 +48,22 @@ class CallOperatorTest {
   private static final Model MODEL =
       new Model(
           "m",
-          new Gateway("g", URI.create("http://unused"), new Quota(1000, 0, 0, 0), null, Duration.ZERO, Gateway.Http.AUTO),
-          Model.Kind.CHAT, "m", 1, 1, 0, 0, 1, Duration.ZERO, 0);
+          new Gateway(
+              "g",
+              URI.create("http://unused"),
+              new Quota(1000, 0, 0, 0),
+              null,
+              Duration.ZERO,
+              Gateway.Http.AUTO),
+          Model.Kind.CHAT,
+          "m",
+          1,
+          1,
+          0,
+          0,
+          1,
+          Duration.ZERO,
+          0);
 
   private final AtomicLong scanned = new AtomicLong();
   private final CallCounters counters = new CallCounters();
@@ -68,19 +82,28 @@ class CallOperatorTest {
       throw new SqlException(SqlState.INVALID_PASSWORD, "bad key");
     }
     return new Answer.Value(
-        site.function() == ModelFunction.FILTER ? Long.parseLong(text) % site.id() == 0 : "A" + text.strip());
+        site.function() == ModelFunction.FILTER
+            ? Long.parseLong(text) % site.id() == 0
+            : "A" + text.strip());
   }
 
   private static Step summarize(int site, Expr guard, Expr text) {
-    return new Step(List.of(new Ask(new CallSite(site, ModelFunction.SUMMARIZE, MODEL), guard, List.of(text))), null);
+    return new Step(
+        List.of(new Ask(new CallSite(site, ModelFunction.SUMMARIZE, MODEL), guard, List.of(text))),
+        null);
   }
 
   private static Step multiplesOf(int number, int answerColumn) {
-    Ask ask = new Ask(new CallSite(number, ModelFunction.FILTER, MODEL), null, List.of(BODY, new Expr.Constant(TEXT, "?")));
+    Ask ask =
+        new Ask(
+            new CallSite(number, ModelFunction.FILTER, MODEL),
+            null,
+            List.of(BODY, new Expr.Constant(TEXT, "?")));
     return new Step(List.of(ask), new ColumnRef(answerColumn, BOOLEAN));
   }
 
-  private void start(long rows, List<Step> steps, List<Integer> outputs, boolean ordered, long limit) {
+  private void start(
+      long rows, List<Step> steps, List<Integer> outputs, boolean ordered, long limit) {
     task =
         new TestTask(
             settings,
@@ -128,7 +151,8 @@ class CallOperatorTest {
   @Test
   void eachAnswerJoinsItsOwnRow() throws Exception {
     startSummaries(5000, false);
-    assertThat(task.readAll()).containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 5000)));
+    assertThat(task.readAll())
+        .containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 5000)));
     assertThat(caller.calls()).isEqualTo(5000);
   }
 
@@ -160,20 +184,30 @@ class CallOperatorTest {
 
   @Test
   void aCallCanUseAnEarlierAnswer() throws Exception {
-    start(500, List.of(summarize(0, null, BODY), summarize(1, null, new ColumnRef(2, TEXT))), List.of(0, 4), false, Limit.ALL);
-    assertThat(task.readAll()).hasSize(500).allSatisfy(row -> assertThat(row.get(1)).isEqualTo("AA" + row.get(0)));
+    start(
+        500,
+        List.of(summarize(0, null, BODY), summarize(1, null, new ColumnRef(2, TEXT))),
+        List.of(0, 4),
+        false,
+        Limit.ALL);
+    assertThat(task.readAll())
+        .hasSize(500)
+        .allSatisfy(row -> assertThat(row.get(1)).isEqualTo("AA" + row.get(0)));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLimitBoundsPredicatesBySlackAndLaterCallsExactly(boolean ordered) throws Exception {
-    start(100_000, List.of(multiplesOf(7, 2), summarize(0, null, BODY)), List.of(0, 4), ordered, 20);
+    start(
+        100_000, List.of(multiplesOf(7, 2), summarize(0, null, BODY)), List.of(0, 4), ordered, 20);
     List<List<Object>> rows = task.readAll();
     assertThat(rows).hasSize(20).isSubsetOf(summaries(LongStream.range(0, 100).map(i -> 7 * i)));
     if (ordered) {
       assertThat(rows).isEqualTo(summaries(LongStream.range(0, 20).map(i -> 7 * i)));
     }
-    assertThat(caller.texts(7)).filteredOn(text -> Long.parseLong(text) % 7 == 0).hasSizeLessThanOrEqualTo(20 + SLACK);
+    assertThat(caller.texts(7))
+        .filteredOn(text -> Long.parseLong(text) % 7 == 0)
+        .hasSizeLessThanOrEqualTo(20 + SLACK);
     assertThat(caller.texts(0)).hasSize(20);
   }
 
@@ -190,17 +224,22 @@ class CallOperatorTest {
   @Test
   void theMoreSelectivePredicateMovesFirst() throws Exception {
     start(10_000, List.of(multiplesOf(1, 2), multiplesOf(10, 4)), List.of(0), false, Limit.ALL);
-    assertThat(task.readAll()).hasSize(1000).allSatisfy(row -> assertThat((Long) row.getFirst() % 10).isZero());
+    assertThat(task.readAll())
+        .hasSize(1000)
+        .allSatisfy(row -> assertThat((Long) row.getFirst() % 10).isZero());
     // In the plan's order it would be 20,000, and in the best 11,000.
     assertThat(caller.calls()).isLessThan(11_500);
   }
 
   @Test
   void theNullPolicyGivesNullAndTheReason() throws Exception {
-    settings = new ModelSettings(ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
+    settings =
+        new ModelSettings(
+            ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "bad" : Long.toString(id);
     start(10, List.of(summarize(0, null, BODY)), List.of(2, 3), true, Limit.ALL);
-    assertThat(task.readAll().subList(3, 5)).containsExactly(Arrays.asList("A3", null), Arrays.asList(null, "refused: no"));
+    assertThat(task.readAll().subList(3, 5))
+        .containsExactly(Arrays.asList("A3", null), Arrays.asList(null, "refused: no"));
     assertThat(counters.failedRows()).isEqualTo(Map.of(Answer.Reason.REFUSED, 1L));
   }
 
@@ -209,7 +248,9 @@ class CallOperatorTest {
   void theErrorPolicyFailsTheStatement(boolean ordered) {
     body = id -> id == 4 ? "bad" : Long.toString(id);
     startSummaries(10, ordered);
-    assertThatThrownBy(task::readAll).rootCause().hasMessageContaining("ai_summarize failed for a row: refused");
+    assertThatThrownBy(task::readAll)
+        .rootCause()
+        .hasMessageContaining("ai_summarize failed for a row: refused");
   }
 
   @Test
@@ -221,7 +262,9 @@ class CallOperatorTest {
 
   @Test
   void aStatementFailureIsNotTurnedIntoNull() {
-    settings = new ModelSettings(ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
+    settings =
+        new ModelSettings(
+            ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "fatal" : Long.toString(id);
     startSummaries(10, false);
     assertThatThrownBy(task::readAll).rootCause().hasMessage("bad key");
@@ -235,7 +278,8 @@ class CallOperatorTest {
     assertThat(settled(scanned::get)).isLessThan(250);
     assertThat(task.memory.usedBytes()).isLessThan(TestTask.POOL_BYTES / 3);
     caller.release();
-    assertThat(task.readAll()).containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 1000)));
+    assertThat(task.readAll())
+        .containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 1000)));
   }
 
   @Test

@@ -48,7 +48,8 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
-  public synchronized CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
+  public synchronized CompletableFuture<Answer> ask(
+      CallSite site, List<Object> arguments, long sample) {
     String text = ((Slice) arguments.getFirst()).toStringUtf8();
     asked.add(new Asked(site.id(), text.substring(0, Math.min(text.length(), 20))));
     CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -56,7 +57,8 @@ final class FakeCaller implements ModelCaller {
         () ->
             answer.completeAsync(
                 () -> answers.apply(site, text),
-                CompletableFuture.delayedExecutor(random.nextInt(3000), MICROSECONDS, Runnable::run));
+                CompletableFuture.delayedExecutor(
+                    random.nextInt(3000), MICROSECONDS, Runnable::run));
     if (holds.test(text)) {
       held.add(reply);
     } else {

@@ -17,12 +17,18 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 class PageBytesTest {
   private static final List<SqlType> TYPES =
-      List.of(SqlType.BOOLEAN, SqlType.BIGINT, SqlType.DOUBLE, SqlType.TEXT, SqlType.arrayOf(SqlType.TEXT));
+      List.of(
+          SqlType.BOOLEAN,
+          SqlType.BIGINT,
+          SqlType.DOUBLE,
+          SqlType.TEXT,
+          SqlType.arrayOf(SqlType.TEXT));
   private static final Page FLAT =
       Values.page(
           TYPES,
           List.of(
-              Arrays.asList(true, -1L, Double.NaN, "naïve".repeat(50_000), Arrays.asList("a", null)),
+              Arrays.asList(
+                  true, -1L, Double.NaN, "naïve".repeat(50_000), Arrays.asList("a", null)),
               Arrays.asList(null, null, null, null, null),
               Arrays.asList(false, Long.MAX_VALUE, -0.0, "", List.of())));
   static final List<Page> PAGES =
@@ -36,15 +42,20 @@ class PageBytesTest {
   @ParameterizedTest
   @FieldSource("PAGES")
   void aPageSurvivesTheNetwork(Page page) {
-    assertThat(Values.rows(TYPES, PageCodec.decode(PageCodec.encode(page)))).isEqualTo(Values.rows(TYPES, page));
+    assertThat(Values.rows(TYPES, PageCodec.decode(PageCodec.encode(page))))
+        .isEqualTo(Values.rows(TYPES, page));
   }
 
   @ParameterizedTest
   @FieldSource("PAGES")
   void rowsSurviveBeingCopiedOut(Page page) {
     RowCodec codec = new RowCodec(TYPES, List.of(0, 1, 2, 3, 4));
-    List<byte[]> rows = IntStream.range(0, page.getPositionCount()).mapToObj(row -> codec.encode(page, row)).toList();
-    assertThat(Values.rows(TYPES, new Page(codec.decode(rows)))).isEqualTo(Values.rows(TYPES, page));
+    List<byte[]> rows =
+        IntStream.range(0, page.getPositionCount())
+            .mapToObj(row -> codec.encode(page, row))
+            .toList();
+    assertThat(Values.rows(TYPES, new Page(codec.decode(rows))))
+        .isEqualTo(Values.rows(TYPES, page));
   }
 
   @Test

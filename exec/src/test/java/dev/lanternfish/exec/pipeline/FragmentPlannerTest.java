@@ -43,7 +43,9 @@ class FragmentPlannerTest {
                         page ->
                             Values.page(
                                 NUMBERS.types(),
-                                LongStream.range(page * 100, page * 100 + 100).mapToObj(List::of).toList()))
+                                LongStream.range(page * 100, page * 100 + 100)
+                                    .mapToObj(List::of)
+                                    .toList()))
                     .iterator());
     return task;
   }
@@ -56,15 +58,21 @@ class FragmentPlannerTest {
 
   @Test
   void aMergeKeepsTheOrder() throws Exception {
-    reading(50).startThen(NUMBERS, (rows, planner) -> planner.merge(rows, NUMBERS.types(), List.of(new SortKey(0, false, false))));
+    reading(50)
+        .startThen(
+            NUMBERS,
+            (rows, planner) ->
+                planner.merge(rows, NUMBERS.types(), List.of(new SortKey(0, false, false))));
     assertThat(task.readAll())
-        .isEqualTo(LongStream.range(0, 5000 * DRIVERS).mapToObj(i -> List.of(i / DRIVERS)).toList());
+        .isEqualTo(
+            LongStream.range(0, 5000 * DRIVERS).mapToObj(i -> List.of(i / DRIVERS)).toList());
   }
 
   @Test
   void equalKeysMeetInOneDriver() throws Exception {
     Map<Object, Set<Integer>> driversByKey = new ConcurrentHashMap<>();
-    reading(300).startThen(
+    reading(300)
+        .startThen(
             NUMBERS,
             (rows, planner) ->
                 planner
@@ -74,12 +82,15 @@ class FragmentPlannerTest {
                             StreamingOperator.mapping(
                                 page -> {
                                   for (Object key : Values.readAll(BIGINT, page.getBlock(0))) {
-                                    driversByKey.computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet()).add(context.driver());
+                                    driversByKey
+                                        .computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet())
+                                        .add(context.driver());
                                   }
                                   return page;
                                 })));
     assertThat(task.readAll()).hasSize(30_000 * DRIVERS);
-    assertThat(Set.copyOf(driversByKey.values())).containsExactlyInAnyOrder(Set.of(0), Set.of(1), Set.of(2), Set.of(3));
+    assertThat(Set.copyOf(driversByKey.values()))
+        .containsExactlyInAnyOrder(Set.of(0), Set.of(1), Set.of(2), Set.of(3));
   }
 
   @Test
@@ -89,7 +100,8 @@ class FragmentPlannerTest {
 
   @Test
   void aFailureUpstreamDoesNotLookLikeTheEnd() {
-    Expr divide = Functions.call("/", List.of(new Expr.Constant(BIGINT, 1L), new Expr.ColumnRef(0, BIGINT)));
+    Expr divide =
+        Functions.call("/", List.of(new Expr.Constant(BIGINT, 1L), new Expr.ColumnRef(0, BIGINT)));
     reading(1).start(new Project(NUMBERS, List.of(divide)));
     assertThatThrownBy(task::readAll).rootCause().hasMessage("division by zero");
   }
@@ -97,6 +109,8 @@ class FragmentPlannerTest {
   @Test
   void eachGroupingSetGetsEachRow() throws Exception {
     reading(1).start(new GroupingSets(NUMBERS, List.of(0), List.of(List.of(0), List.of())));
-    assertThat(task.readAll()).hasSize(200 * DRIVERS).contains(List.of(7L, 7L, 0L), Arrays.asList(7L, null, 1L));
+    assertThat(task.readAll())
+        .hasSize(200 * DRIVERS)
+        .contains(List.of(7L, 7L, 0L), Arrays.asList(7L, null, 1L));
   }
 }
