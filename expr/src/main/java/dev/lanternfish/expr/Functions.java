@@ -69,10 +69,7 @@ public final class Functions {
    * once.
    */
   public static @Nullable SqlType aggregateStateType(String name, List<SqlType> argumentTypes) {
-    Signature signature = resolve(name, argumentTypes);
-    return signature.kind() == FunctionKind.ORDERED_SET
-        ? null
-        : AggregateSignatures.stateType(signature);
+    return kindOf(name).equals(Optional.of(FunctionKind.AGGREGATE)) ? AggregateSignatures.stateType(resolve(name, argumentTypes)) : null;
   }
 
   /** A call of a scalar function or operator, with the casts that its arguments need. */

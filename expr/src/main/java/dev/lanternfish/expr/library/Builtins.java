@@ -1,7 +1,6 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.expr.function.Library;
-
 /** Every built-in function. */
 public final class Builtins {
   public static final Library LIBRARY = new Library();
@@ -9,8 +8,23 @@ public final class Builtins {
   static {
     Comparison.declare(LIBRARY);
     Arithmetic.declare(LIBRARY);
+    MathFunctions.declare(LIBRARY);
     Like.declare(LIBRARY);
+    StringFunctions.declare(LIBRARY);
+    Quoting.declare(LIBRARY);
+    ByteFunctions.declare(LIBRARY);
+    RegexFunctions.declare(LIBRARY);
+    DateTimeOperators.declare(LIBRARY);
+    DateTimeFunctions.declare(LIBRARY);
+    Extraction.declare(LIBRARY);
+    Truncation.declare(LIBRARY);
+    TemplateFunctions.declare(LIBRARY);
+    JsonReading.declare(LIBRARY);
+    JsonBuilding.declare(LIBRARY);
     ArrayFunctions.declare(LIBRARY);
+    Series.declare(LIBRARY);
+    ModelHelpers.declare(LIBRARY);
+    SystemFunctions.declare(LIBRARY);
     AggregateSignatures.declare(LIBRARY);
   }
 

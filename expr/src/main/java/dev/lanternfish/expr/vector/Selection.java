@@ -41,14 +41,15 @@ public record Selection(int[] rows, int size) {
 
   /** Narrows this selection by one that numbers its rows from 0. */
   public Selection narrow(Selection inner) {
-    int[] narrowed = new int[inner.size];
-    for (int i = 0; i < narrowed.length; i++) {
-      narrowed[i] = rows[inner.rows[i]];
-    }
-    return new Selection(narrowed, narrowed.length);
+    return new Selection(inner.of(rows), inner.size);
   }
 
   public Vector of(Vector vector) {
     return size == vector.size() ? vector : vector.select(rows, size);
   }
+
+/** The selected entries of an array that has one for each row. */
+public int[] of(int[] values) {
+  int[] selected = new int[size]; for (int i = 0; i < size; i++) { selected[i] = values[rows[i]]; } return selected;
+}
 }

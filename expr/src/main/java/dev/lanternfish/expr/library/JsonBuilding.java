@@ -1,0 +1,143 @@
+package dev.lanternfish.expr.library;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import dev.lanternfish.expr.value.Errors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import com.google.common.primitives.Ints;
+import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.expr.value.JsonValues;
+import dev.lanternfish.expr.function.Library;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.expr.function.Overload;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.stream.Stream;
+import dev.lanternfish.expr.value.JsonText.Part;
+import dev.lanternfish.expr.value.JsonText.Shape;
+
+/** Making and changing json and jsonb. */
+final class JsonBuilding {
+  private JsonBuilding() {}
+
+  static void declare(Library library) {
+    for (String type : List.of("json", "jsonb")) {
+      BiFunction<String, Function<Row, String>, Overload> add = (call, function) ->
+          library.add((call + " J").replace("J", type), row -> type.equals("json") ? function.apply(row) : JsonText.normalize(function.apply(row)));
+      add.apply("to_J(any)", row -> toJson(row, 0));
+      add.apply("J_build_array(any?...)", row -> IntStream.range(0, row.count()).mapToObj(i -> toJson(row, i)).collect(Collectors.joining(", ", "[", "]"))).seesNulls();
+      add.apply("J_build_object(any?...)", JsonBuilding::object).seesNulls();
+      add.apply("J_strip_nulls(J)", row -> stripNulls(row.text(0).strip()));
+    }
+    BiConsumer<String, Function<Row, String>> change = (call, function) -> library.add(call + " jsonb", row -> JsonText.normalize(function.apply(row)));
+    change.accept("||(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
+    change.accept("-(jsonb, text)", row -> without(row.text(0), List.of(row.text(1))));
+    change.accept("-(jsonb, text[])", row -> without(row.text(0), row.array(1)));
+    change.accept("-(jsonb, int4)", JsonBuilding::withoutElement);
+    change.accept("#-(jsonb, text[])", row -> set(container(row.text(0)), row.array(1), null, false));
+    change.accept("jsonb_set(jsonb, text[], jsonb, bool?)", row -> set(container(row.text(0)), row.array(1), row.text(2), row.count() < 4 || row.bool(3)));
+    library.add("array_to_json(T[]) json", row -> toJson(row, 0));
+    library.add("jsonb_pretty(jsonb) text", row -> pretty(row.text(0), "\n"));
+  }
+
+  private static String toJson(Row row, int index) {
+    return JsonValues.toJson(row.nullable(index), row.type(index), row.zone());
+  }
+
+  private static String object(Row row) {
+    if (row.count() % 2 != 0) {
+      throw Errors.invalidParameter("argument list must have even number of elements");
+    }
+    return IntStream.range(0, row.count() / 2).mapToObj(i -> JsonValues.toKey(row.nullable(2 * i), row.type(2 * i), row.zone()) + " : " + toJson(row, 2 * i + 1))
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static boolean isContainer(String json) {
+    return JsonText.shape(json).compareTo(Shape.ARRAY) >= 0;
+  }
+
+  private static String container(String json) {
+    if (!isContainer(json)) {
+      throw Errors.invalidParameter("cannot change a part of a scalar");
+    }
+    return json;
+  }
+
+  private static String assemble(Shape shape, Stream<Part> parts) {
+    return shape == Shape.ARRAY ? parts.map(Part::json).collect(Collectors.joining(",", "[", "]"))
+        : parts.map(part -> JsonText.quote(part.key()) + ":" + part.json()).collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private static String stripNulls(String json) {
+    Shape shape = JsonText.shape(json);
+    return !isContainer(json) ? json : assemble(shape, JsonText.parts(json).stream()
+        .filter(part -> shape == Shape.ARRAY || JsonText.shape(part.json()) != Shape.NULL).map(part -> new Part(part.key(), stripNulls(part.json()))));
+  }
+
+  private static String concat(String left, String right) {
+    Shape shape = JsonText.shape(left) == Shape.OBJECT && JsonText.shape(right) == Shape.OBJECT ? Shape.OBJECT : Shape.ARRAY;
+    return assemble(shape, Stream.of(left, right).flatMap(json -> JsonText.shape(json) == shape ? JsonText.parts(json).stream() : Stream.of(new Part("", json))));
+  }
+
+  private static String without(String json, List<?> keys) {
+    Shape shape = JsonText.shape(container(json));
+    return assemble(shape, JsonText.parts(json).stream().filter(part ->
+        shape == Shape.OBJECT ? !keys.contains(part.key()) : JsonText.shape(part.json()) != Shape.STRING || !keys.contains(JsonText.unquote(part.json()))));
+  }
+
+  private static String withoutElement(Row row) {
+    if (JsonText.shape(row.text(0)) != Shape.ARRAY) {
+      throw Errors.invalidParameter("only an array has elements to delete by index");
+    }
+    return set(row.text(0), List.of(Long.toString(row.whole(1))), null, false);
+  }
+
+  /** Replaces what a path leads to, or removes it if there is no replacement. */
+  private static String set(String json, List<?> path, @Nullable String replacement, boolean create) {
+    if (path.isEmpty() || !isContainer(json)) {
+      return json;
+    }
+    if (!(path.getFirst() instanceof String step)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
+    }
+    Shape shape = JsonText.shape(json);
+    List<Part> parts = new ArrayList<>(JsonText.parts(json));
+    int index = shape == Shape.OBJECT ? Lists.transform(parts, Part::key).indexOf(step) : arrayIndex(step, parts.size());
+    if (index < 0 || index >= parts.size()) {
+      if (create && replacement != null && path.size() == 1) {
+        parts.add(Math.clamp(index, 0, parts.size()), new Part(step, replacement));
+      }
+    } else if (path.size() > 1) {
+      parts.set(index, new Part(step, set(parts.get(index).json(), path.subList(1, path.size()), replacement, create)));
+    } else if (replacement == null) {
+      parts.remove(index);
+    } else {
+      parts.set(index, new Part(step, replacement));
+    }
+    return assemble(shape, parts.stream());
+  }
+
+  private static int arrayIndex(String step, int size) {
+    Integer index = Ints.tryParse(step);
+    if (index == null) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "a path element is not an integer");
+    }
+    return index < 0 ? index + size : index;
+  }
+
+  private static String pretty(String json, String lineStart) {
+    if (!isContainer(json)) {
+      return json;
+    }
+    boolean object = JsonText.shape(json) == Shape.OBJECT;
+    String inner = lineStart + "    ";
+    return JsonText.parts(json).stream().map(part -> inner + (object ? JsonText.quote(part.key()) + ": " : "") + pretty(part.json(), inner))
+        .collect(Collectors.joining(",", object ? "{" : "[", lineStart + (object ? "}" : "]")));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.lanternfish.expr.template;
+
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.stream.Collectors;
+import java.time.format.DateTimeFormatter;
+import dev.lanternfish.expr.format.DateTimePrinter;
+import dev.lanternfish.expr.value.Decimals;
+import java.time.Instant;
+import dev.lanternfish.core.type.Interval;
+import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
+import dev.lanternfish.core.type.Kind;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.value.Times;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+/** to_char for timestamps and intervals. */
+public final class DateWriter {
+  private static final List<String> ROMAN_MONTHS = List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+
+  private final Interval parts;
+  private final @Nullable ZonedDateTime moment;
+  private final boolean zoned;
+
+  private DateWriter(Interval parts, @Nullable ZonedDateTime moment, boolean zoned) {
+    this.parts = parts;
+    this.moment = moment;
+    this.zoned = zoned;
+  }
+
+  public static String write(Object value, SqlType type, String template, ZoneId sessionZone) {
+    DateWriter writer;
+    if (value instanceof Long micros) {
+      ZonedDateTime moment = Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(Times.zoneOf(type, sessionZone));
+      writer = new DateWriter(new Interval(0, moment.getDayOfMonth(), moment.getLong(ChronoField.MICRO_OF_DAY)), moment, type.kind() == Kind.TIMESTAMPTZ);
+    } else {
+      writer = new DateWriter((Interval) value, null, false);
+    }
+    return DateTemplate.parse(template).stream().map(writer::write).collect(Collectors.joining());
+  }
+
+  private String write(DateTemplate.Token token) {
+    long micros = parts.micros();
+    long hours = micros / Times.MICROS_PER_HOUR;
+    long fraction = micros % Times.MICROS_PER_SECOND;
+    String name = token.name();
+    return switch (name) {
+      case "" -> token.text();
+      case "HH24" -> number(token, hours, 2);
+      case "HH", "HH12" -> number(token, hours % 12 == 0 ? 12 : hours % 12, 2);
+      case "MI" -> number(token, micros / Times.MICROS_PER_MINUTE % 60, 2);
+      case "SS" -> number(token, micros / Times.MICROS_PER_SECOND % 60, 2);
+      case "SSSS", "SSSSS" -> number(token, micros / Times.MICROS_PER_SECOND, 1);
+      case "MS" -> padded(fraction / 1000, 3);
+      case "US" -> padded(fraction, 6);
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> padded(fraction, 6).substring(0, name.charAt(2) - '0');
+      case "AM", "PM", "A.M.", "P.M." -> word(token, (hours % 24 < 12 ? "A" : "P") + name.substring(1), 0);
+      case "YYYY", "YYY", "YY", "Y" -> year(token, moment == null ? parts.months() / 12 : Math.abs(Times.calendarYear(moment.toLocalDate())));
+      case "MM" -> number(token, moment == null ? parts.months() % 12 : moment.getMonthValue(), 2);
+      case "DD" -> number(token, parts.days(), name.length());
+      default -> {
+        if (moment == null) {
+          throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
+        }
+        yield writeCalendar(token, moment);
+      }
+    };
+  }
+
+  private String writeCalendar(DateTemplate.Token token, ZonedDateTime date) {
+    int weekday = date.getDayOfWeek().getValue();
+    int week = date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+    int offset = date.getOffset().getTotalSeconds();
+    return switch (token.name()) {
+      case "MONTH" -> word(token, date.getMonth().name(), 9);
+      case "MON" -> word(token, date.getMonth().name().substring(0, 3), 0);
+      case "RM" -> word(token, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
+      case "DAY" -> word(token, date.getDayOfWeek().name(), 9);
+      case "DY" -> word(token, date.getDayOfWeek().name().substring(0, 3), 0);
+      case "BC", "AD" -> word(token, date.getYear() > 0 ? "AD" : "BC", 0);
+      case "B.C.", "A.D." -> word(token, date.getYear() > 0 ? "A.D." : "B.C.", 0);
+      case "Y,YYY" -> date.getYear() / 1000 + "," + padded(date.getYear() % 1000, 3);
+      case "IYYY", "IYY", "IY", "I" -> year(token, date.get(IsoFields.WEEK_BASED_YEAR));
+      case "DDD" -> number(token, date.getDayOfYear(), 3);
+      case "IDDD" -> number(token, (week - 1) * 7L + weekday, 3);
+      case "D" -> number(token, weekday % 7 + 1, 1);
+      case "ID" -> number(token, weekday, 1);
+      case "W" -> number(token, (date.getDayOfMonth() + 6) / 7, 1);
+      case "WW" -> number(token, (date.getDayOfYear() + 6) / 7, 2);
+      case "IW" -> number(token, week, 2);
+      case "Q" -> number(token, date.get(IsoFields.QUARTER_OF_YEAR), 1);
+      case "CC" -> number(token, Times.ordinal(date.toLocalDate(), 100), 2);
+      case "J" -> number(token, date.getLong(JulianFields.JULIAN_DAY), 1);
+      case "TZH" -> (offset < 0 ? "-" : "+") + padded(Math.abs(offset) / 3600, 2);
+      case "TZM" -> padded(Math.abs(offset) / 60 % 60, 2);
+      case "OF" -> DateTimePrinter.offset(date.getOffset());
+      default -> !zoned ? "" : word(token, date.getZone().equals(ZoneOffset.UTC) ? "UTC" : DateTimeFormatter.ofPattern("zzz", Locale.US).format(date), 0);
+    };
+  }
+
+  private static String year(DateTemplate.Token token, int year) {
+    int digits = token.name().length();
+    return number(token, digits == 4 ? year : year % Decimals.shift(1, digits), digits);
+  }
+
+  private static String number(DateTemplate.Token token, long value, int width) {
+    return padded(value, token.trimmed() ? 1 : width) + ordinal(value, token.ordinal());
+  }
+
+  /** "st", "nd", "rd" or "th", in the case of the marker, or nothing if there is no marker. */
+  static String ordinal(long value, String marker) {
+    long last = Math.abs(value) % 100 / 10 == 1 ? 0 : Math.abs(value) % 10;
+    String suffix = last == 1 ? "st" : last == 2 ? "nd" : last == 3 ? "rd" : "th";
+    return marker.isEmpty() ? "" : marker.equals("th") ? suffix : suffix.toUpperCase(Locale.ROOT);
+  }
+
+  private static String padded(long value, int width) {
+    return (value < 0 ? "-" : "") + com.google.common.base.Strings.padStart(Long.toString(Math.abs(value)), width, '0');
+  }
+
+  /** An upper-case word in the case that the field is spelt in. */
+  private static String word(DateTemplate.Token token, String word, int width) {
+    int upper = token.text().equals(token.name()) ? word.length() : Character.isUpperCase(token.text().charAt(0)) ? 1 : 0;
+    return word.substring(0, upper) + word.substring(upper).toLowerCase(Locale.ROOT) + " ".repeat(token.trimmed() ? 0 : Math.max(0, width - word.length()));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.lanternfish.expr.value;
+
+import java.math.BigDecimal;
+import java.util.function.Function;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import ch.obermuhlner.math.big.BigDecimalMath;
+
+/** Roots, powers and logarithms of numerics, each to the scale that PostgreSQL chooses for it. */
+public final class Transcendentals {
+  private static final int GUARD_DIGITS = 20;
+
+  /** Longer results would hold a thread for seconds. */
+  private static final int MAX_DIGITS = 3000;
+
+  private Transcendentals() {}
+
+  public static BigDecimal sqrt(BigDecimal value) {
+    if (value.signum() < 0) {
+      throw negativeRoot();
+    }
+    return sqrt(value, Decimals.resultScale(Decimals.weight(value) * 2 + 1, value.scale()));
+  }
+
+  public static BigDecimal sqrt(BigDecimal value, int scale) {
+    return compute(value::sqrt, magnitude(value) / 2, scale);
+  }
+
+  public static BigDecimal exp(BigDecimal value) {
+    double digits = Math.clamp(value.doubleValue() / Math.log(10), -2000, Decimals.MAX_WHOLE_DIGITS);
+    return compute(context -> BigDecimalMath.exp(value, context), digits, Decimals.resultScale((int) digits, value.scale()));
+  }
+
+  public static BigDecimal ln(BigDecimal value) {
+    int digits = lnDigits(value);
+    return compute(context -> BigDecimalMath.log(value, context), digits, Decimals.resultScale(digits, value.scale()));
+  }
+
+  public static BigDecimal log(BigDecimal base, BigDecimal value) {
+    int digits = lnDigits(value) - lnDigits(base);
+    return compute(context -> BigDecimalMath.log(value, context).divide(Decimals.nonZero(BigDecimalMath.log(base, context)), context),
+        Math.max(0, digits), Decimals.resultScale(digits, Math.max(base.scale(), value.scale())));
+  }
+
+  public static BigDecimal power(BigDecimal base, BigDecimal exponent) {
+    boolean whole = exponent.stripTrailingZeros().scale() <= 0;
+    checkPower(base.signum(), exponent.signum(), whole);
+    if (base.signum() == 0 || exponent.signum() == 0) {
+      return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO).setScale(Decimals.resultScale(0, base.scale()));
+    }
+    double digits = Math.clamp(magnitude(base) * exponent.doubleValue(), -2000, Decimals.MAX_WHOLE_DIGITS);
+    int scale = whole ? Decimals.resultScale(0, base.scale()) : Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
+    return compute(context -> BigDecimalMath.pow(base, exponent, context), digits, scale);
+  }
+
+  public static void checkPower(double base, double exponent, boolean wholeExponent) {
+    if (base == 0 && exponent < 0) {
+      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+    }
+    if (base < 0 && !wholeExponent) {
+      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "a negative number raised to a non-integer power yields a complex result");
+    }
+  }
+
+  public static double checkLogarithm(double value) {
+    if (value <= 0) {
+      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+    }
+    return value;
+  }
+
+  public static SqlException negativeRoot() {
+    return new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+  }
+
+  /** About the power of ten of the value's natural logarithm. */
+  private static int lnDigits(BigDecimal value) {
+    checkLogarithm(value.signum());
+    BigDecimal fromOne = value.subtract(BigDecimal.ONE);
+    if (fromOne.abs().compareTo(new BigDecimal("0.1")) <= 0) {
+      return fromOne.signum() == 0 ? 0 : fromOne.precision() - fromOne.scale() - 1;
+    }
+    return (int) Math.log10(Math.abs(magnitude(value) * Math.log(10)));
+  }
+
+  /** The decimal logarithm of the absolute value, for values beyond a double's range too. */
+  private static double magnitude(BigDecimal value) {
+    int exponent = value.precision() - value.scale() - 1;
+    return value.signum() == 0 ? 0 : exponent + Math.log10(value.abs().scaleByPowerOfTen(-exponent).doubleValue());
+  }
+
+  private static BigDecimal compute(Function<MathContext, BigDecimal> function, double wholeDigits, int scale) {
+    if (wholeDigits + scale > MAX_DIGITS) {
+      throw Errors.outOfRange(SqlType.NUMERIC);
+    }
+    if (wholeDigits + scale < -GUARD_DIGITS) {
+      return BigDecimal.ZERO.setScale(scale);
+    }
+    return function.apply(new MathContext((int) Math.max(0, wholeDigits + scale) + GUARD_DIGITS)).setScale(scale, RoundingMode.HALF_UP);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.lanternfish.operators.accumulator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.expr.vector.Vector;
+/** The running state of one aggregate function for each of some groups. */
+public interface Accumulator {
+  /** Makes room for the groups from 0 up to the count. */
+  void growTo(int groupCount);
+
+  /** Adds each row from {@code from} up to {@code to} to the group that {@code groups} gives for it. */
+  void add(int[] groups, List<Vector> arguments, int from, int to);
+
+  /** A group's result in its {@link Values} form. More rows may be added afterwards. */
+  @Nullable Object result(int group);
+
+  /** A group's partial result, in the type that {@link Functions#aggregateStateType} gives. */
+  default @Nullable Object state(int group) {
+    return result(group);
+  }
+
+  /** Adds partial results. */
+  default void merge(int[] groups, Vector states) {
+    add(groups, List.of(states), 0, states.size());
+  }
+
+  long bytes();
+}

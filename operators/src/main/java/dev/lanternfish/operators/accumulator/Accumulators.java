@@ -1,0 +1,62 @@
+package dev.lanternfish.operators.accumulator;
+
+import java.util.function.IntToLongFunction;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.expr.value.Intervals;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Layout;
+import java.util.List;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.core.type.SqlType;
+import java.time.ZoneId;
+/** Finds the accumulator for an aggregate function. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  public static Accumulator create(String function, List<SqlType> arguments, SqlType result, ZoneId zone) {
+    SqlType input = arguments.isEmpty() ? result : arguments.getFirst();
+    return switch (function) {
+      case "count" -> new Count();
+      case "sum", "avg" -> sum(input, result, function.equals("avg"));
+      case "min", "bool_and", "every" -> extreme(input, -1);
+      case "max", "bool_or" -> extreme(input, 1);
+      case "any_value" -> reducing((first, _) -> first);
+      case "bit_and" -> reducing((a, b) -> (Long) a & (Long) b);
+      case "bit_or" -> reducing((a, b) -> (Long) a | (Long) b);
+      case "bit_xor" -> reducing((a, b) -> (Long) a ^ (Long) b);
+      case "array_agg" -> new Folds(_ -> new ArrayFold());
+      case "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" -> new Folds(_ -> TextFold.create(function, zone));
+      default -> new Folds(result.kind() == Kind.NUMERIC ? _ -> new ExactMoments(function) : _ -> new Moments(function));
+    };
+  }
+
+  /**
+   * An ordered-set function. It must be given each group's values in order and without NULLs, followed in each row by
+   * the direct argument.
+   */
+  public static Accumulator orderedSet(String function, SqlType input, IntToLongFunction groupSize) {
+    return new Folds(group -> function.equals("mode") ? new Mode(input) : new Percentiles(function.equals("percentile_cont"), groupSize.applyAsLong(group)));
+  }
+
+  private static Accumulator sum(SqlType input, SqlType result, boolean average) {
+    return switch (input.kind()) {
+      case REAL, DOUBLE -> new FloatSum(result.kind() == Kind.REAL, average);
+      case INTERVAL -> average ? new Folds(_ -> new IntervalAverage()) : reducing((a, b) -> Intervals.add((Interval) a, (Interval) b));
+      default -> new ExactSum(result, average);
+    };
+  }
+
+  private static Accumulator extreme(SqlType type, int sign) {
+    if (type.layout() == Layout.LONG) {
+      return new LongExtreme(sign > 0);
+    }
+    Comparator<Object> order = sign > 0 ? Ordering.ofValues(type) : Ordering.ofValues(type).reversed();
+    return reducing((kept, next) -> order.compare(kept, next) > 0 ? kept : next);
+  }
+
+  private static Accumulator reducing(BinaryOperator<Object> combine) {
+    return new Reduction(combine);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lanternfish.operators.accumulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.expr.vector.Vector;
+/** array_agg. */
+final class ArrayFold implements Fold {
+  private final List<@Nullable Object> elements = new ArrayList<>();
+
+  @Override
+  public long add(List<Vector> arguments, int row) {
+    Object element = arguments.getFirst().get(row);
+    elements.add(element);
+    return Long.BYTES + Reduction.weigh(element);
+  }
+
+  @Override
+  public @Nullable Object result() {
+    return elements.isEmpty() ? null : new ArrayList<>(elements);
+  }
+}

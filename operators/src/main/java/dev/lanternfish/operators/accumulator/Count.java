@@ -1,0 +1,40 @@
+package dev.lanternfish.operators.accumulator;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+import dev.lanternfish.expr.vector.Vector;
+/** count(*) and count(x). */
+final class Count implements Accumulator {
+  private long[] counts = {};
+
+  @Override
+  public void growTo(int groupCount) {
+    counts = LongArrays.grow(counts, groupCount);
+  }
+
+  @Override
+  public void add(int[] groups, List<Vector> arguments, int from, int to) {
+    boolean[] nulls = arguments.isEmpty() ? null : arguments.getFirst().nulls();
+    for (int row = from; row < to; row++) {
+      counts[groups[row]] += nulls != null && nulls[row] ? 0 : 1;
+    }
+  }
+
+  @Override
+  public void merge(int[] groups, Vector states) {
+    long[] partial = states.longs();
+    for (int row = 0; row < states.size(); row++) {
+      counts[groups[row]] += partial[row];
+    }
+  }
+
+  @Override
+  public Object result(int group) {
+    return counts[group];
+  }
+
+  @Override
+  public long bytes() {
+    return (long) counts.length * Long.BYTES;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.lanternfish.operators.accumulator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
+import dev.lanternfish.expr.vector.Vector;
+/** The state of an aggregate for one group, for the functions that need no tight loop. */
+interface Fold {
+  /** Adds a row, and returns about how many bytes the state grew by. */
+  long add(List<Vector> arguments, int row);
+
+  @Nullable Object result();
+
+  /** A fold that can be computed in parts. */
+  interface Mergeable extends Fold {
+    void save(SliceOutput out);
+
+    void merge(SliceInput saved);
+  }
+}

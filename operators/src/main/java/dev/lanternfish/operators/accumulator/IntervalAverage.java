@@ -1,0 +1,39 @@
+package dev.lanternfish.operators.accumulator;
+
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.expr.value.Intervals;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
+import dev.lanternfish.expr.vector.Vector;
+/** avg of intervals. */
+final class IntervalAverage implements Fold.Mergeable {
+  private long count;
+  private Interval sum = Intervals.ZERO;
+
+  @Override
+  public long add(List<Vector> arguments, int row) {
+    if (arguments.getFirst().get(row) instanceof Interval value) {
+      count++;
+      sum = Intervals.add(sum, value);
+    }
+    return 0;
+  }
+
+  @Override
+  public @Nullable Object result() {
+    return count == 0 ? null : Intervals.divide(sum, count);
+  }
+
+  @Override
+  public void save(SliceOutput out) {
+    out.appendLong(count).appendBytes(sum.encode());
+  }
+
+  @Override
+  public void merge(SliceInput saved) {
+    count += saved.readLong();
+    sum = Intervals.add(sum, Interval.decode(saved.readSlice(saved.available())));
+  }
+}

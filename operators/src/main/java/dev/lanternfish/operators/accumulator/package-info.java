@@ -1,0 +1,2 @@
+/** The aggregate functions, each over many groups at once. */
+package dev.lanternfish.operators.accumulator;

@@ -1,0 +1,24 @@
+package dev.lanternfish.operators.aggregate;
+
+import io.trino.spi.block.Block;
+import java.util.Iterator;
+import java.util.List;
+import io.trino.spi.Page;
+import dev.lanternfish.expr.vector.Vector;
+/** One aggregate call over all the groups in memory. The streams that it returns hold only pauses. */
+sealed interface GroupedCall permits DirectCall, SortedCall {
+  /** Adds rows, one for each entry of {@code groups}. */
+  Iterator<Page> add(List<Vector> columns, int[] groups, int groupCount);
+
+  /** Does the work for a range of groups. Ranges come in order, after all the rows. */
+  Iterator<Page> prepare(int from, int to);
+
+  /** The output for the range that was last prepared. */
+  Block results(int from, int to);
+
+  /** The memory that the aggregation must account for. */
+  long bytes();
+
+  /** About the size of all the results. */
+  long resultBytes();
+}

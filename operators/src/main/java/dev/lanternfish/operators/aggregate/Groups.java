@@ -1,0 +1,107 @@
+package dev.lanternfish.operators.aggregate;
+
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.AggregateCall;
+import java.util.ArrayList;
+import io.trino.spi.block.Block;
+import java.util.function.Consumer;
+import dev.lanternfish.operators.hash.GroupTable;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import java.util.List;
+import com.google.common.collect.Lists;
+import dev.lanternfish.exec.OperatorContext;
+import io.trino.spi.Page;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.expr.vector.Selection;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.vector.Vector;
+/** The groups that are in memory: their keys, and the state of each call. */
+final class Groups {
+  private final Aggregate node;
+  private final List<SqlType> inputTypes;
+  private final GroupTable table;
+  private final RowBuffer keys;
+  private final List<GroupedCall> calls = new ArrayList<>();
+
+  Groups(Aggregate node, List<SqlType> inputTypes, OperatorContext context) {
+    this.node = node;
+    this.inputTypes = inputTypes;
+    List<SqlType> keyTypes = Pages.types(inputTypes, node.keys());
+    table = new GroupTable(keyTypes);
+    keys = new RowBuffer(keyTypes);
+    for (AggregateCall call : node.calls()) {
+      calls.add(SortedCall.isNeededFor(call) ? new SortedCall(call, inputTypes, context)
+          : new DirectCall(call, node.step(), node.keys().size() + calls.size(), context.statement().timeZone()));
+    }
+    if (keyTypes.isEmpty()) {
+      keys.add(new Page(1));
+    }
+  }
+
+  int count() {
+    return keys.rows();
+  }
+
+  long bytes() {
+    return table.bytes() + keys.retainedBytes() + calls.stream().mapToLong(GroupedCall::bytes).sum();
+  }
+
+  Iterator<Page> add(Page page) {
+    if (node.keys().isEmpty()) {
+      return accumulate(page, new int[page.getPositionCount()]);
+    }
+    Page pageKeys = Pages.columns(page, node.keys());
+    int known = table.size();
+    int[] groups = table.add(pageKeys);
+    int[] firstRows = new int[table.size() - known];
+    for (int row = 0, found = 0; found < firstRows.length; row++) {
+      if (groups[row] == known + found) {
+        firstRows[found++] = row;
+      }
+    }
+    if (firstRows.length > 0) {
+      keys.add(Pages.select(pageKeys, new Selection(firstRows, firstRows.length)));
+    }
+    return accumulate(page, groups);
+  }
+
+  /** Adds the rows whose group is here already, and hands on the others. */
+  Iterator<Page> addKnown(Page page, Consumer<Page> others) {
+    int[] groups = table.find(Pages.columns(page, node.keys()));
+    int[] rows = IntStream.range(0, groups.length).filter(row -> groups[row] != GroupTable.ABSENT).toArray();
+    Selection known = new Selection(rows, rows.length);
+    others.accept(Pages.select(page, known.complement(groups.length)));
+    return rows.length == 0 ? Pages.none() : accumulate(Pages.select(page, known), known.of(groups));
+  }
+
+  private Iterator<Page> accumulate(Page page, int[] groups) {
+    List<Vector> columns = Pages.vectors(page, inputTypes);
+    List<Iterator<Page>> work = new ArrayList<>();
+    for (int i = 0; i < calls.size(); i++) {
+      Integer filter = node.step() == Aggregate.Step.FINAL ? null : node.calls().get(i).filter();
+      if (filter == null) {
+        work.add(calls.get(i).add(columns, groups, count()));
+      } else {
+        Selection kept = Selection.whereTrue(columns.get(filter));
+        if (kept.size() > 0) {
+          work.add(calls.get(i).add(Lists.transform(columns, kept::of), kept.of(groups), count()));
+        }
+      }
+    }
+    return Iterators.concat(work.iterator());
+  }
+
+  Iterator<Page> output() {
+    int count = count();
+    Page allKeys = keys.take();
+    long bytes = allKeys.getSizeInBytes() + calls.stream().mapToLong(GroupedCall::resultBytes).sum();
+    return Pages.inRanges(count, Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count), (from, to) ->
+        Pages.then(Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)), () -> {
+          Page results = new Page(to - from, calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new));
+          return Pages.of(Pages.sideBySide(Pages.copyRange(allKeys, from, to), results));
+        }));
+  }
+}

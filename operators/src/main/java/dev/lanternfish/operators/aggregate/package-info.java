@@ -1,0 +1,2 @@
+/** Hash aggregation. */
+package dev.lanternfish.operators.aggregate;

@@ -1,0 +1,48 @@
+package dev.lanternfish.operators.join;
+
+import java.util.function.Consumer;
+import java.util.Iterator;
+import dev.lanternfish.plan.Join;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.exec.OperatorContext;
+import io.trino.spi.Page;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.Stage;
+/** Reads a join's right rows into a table or, once memory is refused, into partitions. */
+final class Build implements Stage {
+  private final JoinSpec spec;
+  private final OperatorContext context;
+  private final Consumer<RightSide> publish;
+  private JoinTable.Builder table;
+  private RightSide.@Nullable Spilled spilled;
+  private boolean empty = true;
+  private boolean hasNullKey;
+
+  Build(JoinSpec spec, OperatorContext context, Consumer<RightSide> publish) {
+    this.spec = spec;
+    this.context = context;
+    this.publish = publish;
+    this.table = new JoinTable.Builder(spec);
+  }
+
+  @Override
+  public Iterator<Page> add(Page page) {
+    empty = false;
+    hasNullKey |= spec.kind() == Join.Kind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
+    if (spilled != null) {
+      spilled.right().add(page);
+    } else if (!table.add(page, context.memory())) {
+      spilled = RightSide.Spilled.create(spec, 0, context);
+      Iterator<Page> work = table.spillTo(spilled.right());
+      table = new JoinTable.Builder(spec);
+      return Pages.after(work, () -> context.memory().forceResize(0));
+    }
+    return Pages.none();
+  }
+
+  @Override
+  public Iterator<Page> finish() {
+    publish.accept(new RightSide(spilled == null ? table.build() : null, spilled, empty, hasNullKey));
+    return Pages.none();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.lanternfish.operators.join;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.operators.hash.Partitions;
+import dev.lanternfish.operators.stage.StageOperator;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the one building driver and the probing drivers of a join share. */
+public final class HashJoin {
+  private final JoinSpec spec;
+  private final CompletableFuture<RightSide> built = new CompletableFuture<>();
+  private final CompletableFuture<Void> leftEnded = new CompletableFuture<>();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+  private final AtomicInteger reading;
+  private final AtomicInteger open;
+  private final AtomicInteger nextPartition = new AtomicInteger();
+  private volatile boolean abandoned;
+
+  public HashJoin(Join node, int probingDrivers) {
+    spec = new JoinSpec(node);
+    reading = new AtomicInteger(probingDrivers);
+    open = new AtomicInteger(probingDrivers);
+  }
+
+  /** The operator that reads the right rows. It owns their memory and files, so it lives until the probes close. */
+  public Operator builder(OperatorContext context) {
+    return new StageOperator(new Build(spec, context, built::complete)) {
+      @Override
+      public boolean isFinished() {
+        return released.isDone();
+      }
+
+      @Override
+      public CompletableFuture<?> blocked() {
+        return released;
+      }
+    };
+  }
+
+  public Operator prober(OperatorContext context) {
+    return new ProbeOperator(this, spec, context);
+  }
+
+  CompletableFuture<RightSide> built() {
+    return built;
+  }
+
+  CompletableFuture<Void> leftEnded() {
+    return leftEnded;
+  }
+
+  /**
+   * Says that a driver will try no more left rows, and returns whether it was the last.
+   *
+   * @param complete false if it was stopped early, after which no right row can be called unmatched
+   */
+  boolean endLeft(boolean complete) {
+    if (!complete) {
+      abandoned = true;
+    }
+    return reading.decrementAndGet() == 0 && leftEnded.complete(null);
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
+  }
+
+  /** The spilled partitions that no other driver has taken, each taken as it is asked for. */
+  Iterator<Integer> claimPartitions() {
+    return IntStream.generate(nextPartition::getAndIncrement).takeWhile(partition -> partition < Partitions.COUNT).iterator();
+  }
+
+  void release() {
+    if (open.decrementAndGet() == 0) {
+      released.complete(null);
+    }
+  }
+}

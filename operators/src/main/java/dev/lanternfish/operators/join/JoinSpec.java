@@ -1,0 +1,38 @@
+package dev.lanternfish.operators.join;
+
+import dev.lanternfish.plan.Join;
+import java.util.List;
+import dev.lanternfish.core.type.SqlType;
+/** What a join's parts need to know of its plan node, worked out once. */
+record JoinSpec(Join node, List<SqlType> leftTypes, List<SqlType> rightTypes, List<Integer> leftKeys, List<Integer> rightKeys) {
+  JoinSpec(Join node) {
+    this(node, node.left().types(), node.right().types(), node.keys().stream().map(Join.Key::left).toList(), node.keys().stream().map(Join.Key::right).toList());
+  }
+
+  Join.Kind kind() {
+    return node.kind();
+  }
+
+  boolean putsOutPairs() {
+    return switch (kind()) {
+      case INNER, LEFT, RIGHT, FULL, SINGLE -> true;
+      case SEMI, ANTI, RIGHT_SEMI, RIGHT_ANTI, MARK, IN_MARK -> false;
+    };
+  }
+
+  /** Whether the output depends on which right rows found a match. */
+  boolean marksRight() {
+    return switch (kind()) {
+      case RIGHT, FULL, RIGHT_SEMI, RIGHT_ANTI -> true;
+      case INNER, LEFT, SINGLE, SEMI, ANTI, MARK, IN_MARK -> false;
+    };
+  }
+
+  /** Whether a left row can reach the output without a match. */
+  boolean keepsUnmatchedLeft() {
+    return switch (kind()) {
+      case LEFT, FULL, SINGLE, ANTI, MARK, IN_MARK -> true;
+      case INNER, RIGHT, SEMI, RIGHT_SEMI, RIGHT_ANTI -> false;
+    };
+  }
+}

@@ -1,0 +1,131 @@
+package dev.lanternfish.operators.join;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.Arrays;
+import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.expr.eval.Node;
+import org.jspecify.annotations.Nullable;
+import io.trino.spi.Page;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.expr.eval.Rows;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.vector.Vector;
+/** The pairs that one page of left rows makes with a table, a page at a time. It records each left row's outcome. */
+final class Matches extends AbstractIterator<Page> {
+  static final byte NONE = 0;
+  static final byte FOUND = 1;
+
+  /** No match, but the residual was NULL for some pair. */
+  static final byte UNKNOWN = 2;
+
+  private final JoinSpec spec;
+  private final JoinTable table;
+  private final @Nullable Node residual;
+  private final Page left;
+  private final byte[] outcomes;
+  private final int[] candidates;
+  private final int pairsPerPage;
+  private int row;
+
+  Matches(JoinSpec spec, JoinTable table, @Nullable Node residual, Page left, byte[] outcomes) {
+    this.spec = spec;
+    this.table = table;
+    this.residual = residual;
+    this.left = left;
+    this.outcomes = outcomes;
+    this.candidates = table.firstMatches(left);
+    this.pairsPerPage = Pages.rowsPerPage(Pages.TARGET_BYTES, left.getSizeInBytes() / outcomes.length + table.bytesPerRow(), 1);
+  }
+
+  @Override
+  protected @Nullable Page computeNext() {
+    if (row == candidates.length) {
+      return endOfData();
+    }
+    int[] leftRows = new int[pairsPerPage];
+    int[] rightRows = new int[pairsPerPage];
+    int count = spec.putsOutPairs() ? allPairs(leftRows, rightRows) : undecidedPairs(leftRows, rightRows);
+    if (residual != null && count > 0) {
+      count = filter(residual, leftRows, rightRows, count);
+    }
+    record(leftRows, rightRows, count);
+    if (count == 0 || !spec.putsOutPairs()) {
+      return Pages.PAUSE;
+    }
+    return Pages.sideBySide(isEachRowOnce(leftRows, count) ? left : left.getPositions(leftRows, 0, count), table.select(rightRows, count));
+  }
+
+  private int allPairs(int[] leftRows, int[] rightRows) {
+    int count = 0;
+    int current = row;
+    while (current < candidates.length && count < leftRows.length) {
+      int right = candidates[current];
+      if (right != JoinTable.END) {
+        leftRows[count] = current;
+        rightRows[count++] = right;
+        right = table.nextMatch(right);
+        candidates[current] = right;
+      }
+      current += right == JoinTable.END ? 1 : 0;
+    }
+    row = current;
+    return count;
+  }
+
+  /** Leaves out the pairs that cannot change whether their row has a match. */
+  private int undecidedPairs(int[] leftRows, int[] rightRows) {
+    boolean aboutRight = spec.marksRight();
+    int count = 0;
+    for (int steps = 0; row < candidates.length && count < leftRows.length && steps < Pages.MAX_ROWS * 8; steps++) {
+      int right = candidates[row];
+      if (right == JoinTable.END || (!aboutRight && outcomes[row] == FOUND)) {
+        row++;
+      } else if (aboutRight && table.isMatched(right)) {
+        // Without a residual, whoever marked this row goes on to mark the rest of its chain.
+        candidates[row] = residual == null ? JoinTable.END : table.nextMatch(right);
+      } else {
+        leftRows[count] = row;
+        rightRows[count++] = right;
+        candidates[row] = residual == null && !aboutRight ? JoinTable.END : table.nextMatch(right);
+      }
+    }
+    return count;
+  }
+
+  private int filter(Node condition, int[] leftRows, int[] rightRows, int count) {
+    int width = left.getChannelCount();
+    Vector verdicts = condition.evaluate(new Rows(column ->
+        column < width ? left.getBlock(column).getPositions(leftRows, 0, count) : table.column(column - width, rightRows, count), count));
+    long[] values = verdicts.longs();
+    boolean[] nulls = verdicts.nulls();
+    int kept = 0;
+    for (int pair = 0; pair < count; pair++) {
+      if (nulls != null && nulls[pair]) {
+        outcomes[leftRows[pair]] = outcomes[leftRows[pair]] == FOUND ? FOUND : UNKNOWN;
+      } else if (values[pair] != 0) {
+        leftRows[kept] = leftRows[pair];
+        rightRows[kept++] = rightRows[pair];
+      }
+    }
+    return kept;
+  }
+
+  private void record(int[] leftRows, int[] rightRows, int count) {
+    boolean single = spec.kind() == Join.Kind.SINGLE;
+    for (int pair = 0; spec.kind() != Join.Kind.INNER && pair < count; pair++) {
+      if (single && outcomes[leftRows[pair]] == FOUND) {
+        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+      }
+      outcomes[leftRows[pair]] = FOUND;
+    }
+    for (int pair = 0; spec.marksRight() && pair < count; pair++) {
+      table.markMatched(rightRows[pair]);
+    }
+  }
+
+  private boolean isEachRowOnce(int[] leftRows, int count) {
+    return count == candidates.length && Arrays.equals(leftRows, 0, count, Blocks.sequence(count), 0, count);
+  }
+}

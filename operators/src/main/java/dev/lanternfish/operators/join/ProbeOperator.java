@@ -1,0 +1,102 @@
+package dev.lanternfish.operators.join;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import io.trino.spi.Page;
+import dev.lanternfish.operators.stage.Pages;
+import static java.util.Objects.requireNonNull;
+/** One driver's part in a join. It takes no row until the right side is complete. */
+final class ProbeOperator implements Operator {
+  private final HashJoin join;
+  private final JoinSpec spec;
+  private final OperatorContext context;
+  private @Nullable Prober prober;
+  private @Nullable Iterator<Page> output;
+  private Phase phase = Phase.READING;
+
+  private enum Phase { READING, INPUT_ENDED, AWAITING_OTHERS, LAST_OUTPUT }
+
+  ProbeOperator(HashJoin join, JoinSpec spec, OperatorContext context) {
+    this.join = join;
+    this.spec = spec;
+    this.context = context;
+  }
+
+  @Override
+  public boolean needsInput() {
+    return phase == Phase.READING && output == null && join.built().isDone();
+  }
+
+  @Override
+  public void addInput(Page page) {
+    RightSide right = join.built().resultNow();
+    if (right.table() != null) {
+      output = prober().probe(right.table(), page, new byte[page.getPositionCount()], true);
+    } else {
+      requireNonNull(right.spilled()).left().add(page);
+    }
+  }
+
+  @Override
+  public void finish() {
+    phase = Phase.INPUT_ENDED;
+  }
+
+  @Override
+  public @Nullable Page getOutput() {
+    if (output != null) {
+      if (output.hasNext()) {
+        return output.next();
+      }
+      output = null;
+      return Pages.PAUSE;
+    }
+    return join.built().isDone() && advance(join.built().resultNow()) ? Pages.PAUSE : null;
+  }
+
+  /** Moves to the next phase if it can, and says whether it did. */
+  private boolean advance(RightSide right) {
+    if (phase == Phase.INPUT_ENDED) {
+      boolean last = join.endLeft(true);
+      phase = right.table() == null ? Phase.AWAITING_OTHERS : Phase.LAST_OUTPUT;
+      output = last && right.table() != null && !join.isAbandoned() ? right.table().loneRows() : null;
+      return true;
+    }
+    if (phase == Phase.AWAITING_OTHERS && join.leftEnded().isDone()) {
+      phase = Phase.LAST_OUTPUT;
+      SpilledJoin spilled = new SpilledJoin(spec, prober(), context, requireNonNull(right.spilled()), 0);
+      output = join.isAbandoned() ? null : Pages.flatMap(join.claimPartitions(), spilled::join);
+      return true;
+    }
+    return false;
+  }
+
+  private Prober prober() {
+    if (prober == null) {
+      prober = new Prober(spec, join.built().resultNow(), context.statement());
+    }
+    return prober;
+  }
+
+  @Override
+  public boolean isFinished() {
+    boolean nothingToMatch = join.built().isDone() && join.built().resultNow().isEmpty() && !spec.keepsUnmatchedLeft();
+    return nothingToMatch || (phase == Phase.LAST_OUTPUT && output == null);
+  }
+
+  @Override
+  public CompletableFuture<?> blocked() {
+    return phase == Phase.AWAITING_OTHERS ? join.leftEnded() : join.built();
+  }
+
+  @Override
+  public void close() {
+    if (phase == Phase.READING || phase == Phase.INPUT_ENDED) {
+      join.endLeft(false);
+    }
+    join.release();
+  }
+}

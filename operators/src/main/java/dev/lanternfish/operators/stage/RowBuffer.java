@@ -1,0 +1,44 @@
+package dev.lanternfish.operators.stage;
+
+import java.util.List;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
+import dev.lanternfish.core.type.SqlType;
+/** Copies of rows in flat blocks, so that they pin nothing of the pages they came from. */
+public final class RowBuffer {
+  private final PageBuilder builder;
+
+  public RowBuffer(List<SqlType> types) {
+    builder = new PageBuilder(types.stream().map(SqlType::blockType).toList());
+  }
+
+  public void add(Page page) {
+    add(page, 0, page.getPositionCount());
+  }
+
+  public void add(Page page, int from, int to) {
+    builder.declarePositions(to - from);
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      builder.getBlockBuilder(column).appendBlockRange(page.getBlock(column), from, to - from);
+    }
+  }
+
+  public int rows() {
+    return builder.getPositionCount();
+  }
+
+  public long dataBytes() {
+    return builder.getSizeInBytes();
+  }
+
+  public long retainedBytes() {
+    return builder.getRetainedSizeInBytes();
+  }
+
+  /** All the rows. The buffer is then empty. */
+  public Page take() {
+    Page page = builder.build();
+    builder.reset();
+    return page;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.lanternfish.operators.stage;
+
+import io.micrometer.core.instrument.Metrics;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.SpillFile;
+/** Decides when rows must go to disk. */
+public final class Spilling {
+  /** Spilling less than this at a time would cost more in files than it frees. */
+  private static final long LEAST_BYTES = 512 << 10;
+
+  /** A block's offsets are ints, and its arrays double. */
+  private static final long MOST_BYTES = 1 << 30;
+
+  private Spilling() {}
+
+  /** Records what a structure holds, and says whether it may grow. Growing copies arrays, so it needs room to spare. */
+  public static boolean mayGrow(Reservation memory, long bytes) {
+    if (bytes <= MOST_BYTES && memory.tryResize(bytes + bytes / 2)) {
+      return true;
+    }
+    memory.forceResize(bytes);
+    return bytes < LEAST_BYTES;
+  }
+
+  public static SpillFile newFile(OperatorContext context) {
+    Metrics.counter("lanternfish.spill.files").increment();
+    return context.newSpillFile();
+  }
+}
