@@ -69,7 +69,9 @@ public final class Functions {
    * once.
    */
   public static @Nullable SqlType aggregateStateType(String name, List<SqlType> argumentTypes) {
-    return kindOf(name).equals(Optional.of(FunctionKind.AGGREGATE)) ? AggregateSignatures.stateType(resolve(name, argumentTypes)) : null;
+    return kindOf(name).equals(Optional.of(FunctionKind.AGGREGATE))
+        ? AggregateSignatures.stateType(resolve(name, argumentTypes))
+        : null;
   }
 
   /** A call of a scalar function or operator, with the casts that its arguments need. */

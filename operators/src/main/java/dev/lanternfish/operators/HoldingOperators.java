@@ -1,38 +1,51 @@
 package dev.lanternfish.operators;
 
-import dev.lanternfish.plan.Aggregate;
-import dev.lanternfish.operators.aggregate.Aggregation;
-import java.util.function.Function;
-import dev.lanternfish.operators.join.HashJoin;
-import java.util.stream.IntStream;
-import dev.lanternfish.plan.Join;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
-import java.util.Optional;
 import dev.lanternfish.exec.pipeline.Pipeline;
-import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.Sort;
+import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.operators.aggregate.Aggregation;
+import dev.lanternfish.operators.join.HashJoin;
 import dev.lanternfish.operators.sort.Sorter;
+import dev.lanternfish.operators.sort.TopRows;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.operators.stage.StageOperator;
-import dev.lanternfish.exec.pipeline.TaskPlanner;
-import dev.lanternfish.plan.TopK;
-import dev.lanternfish.operators.sort.TopRows;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.operators.window.Windowing;
-/** Maps the plan nodes that hold rows to their operators, and deals the rows among a task's drivers. */
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.TopK;
+import dev.lanternfish.plan.Window;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Maps the plan nodes that hold rows to their operators, and deals the rows among a task's drivers.
+ */
 public final class HoldingOperators implements OperatorPlanner {
   @Override
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
-    return Optional.ofNullable(switch (node) {
-      case Aggregate aggregate -> aggregate(aggregate, planner);
-      case Join join -> join(join, planner);
-      case Sort sort -> planner.merge(
-          then(planner.plan(sort.input()), context -> new Sorter(sort.types(), sort.keys(), context, context.memory())), sort.types(), sort.keys());
-      case TopK top -> topK(top, planner);
-      case Window window -> then(planner.partition(planner.plan(window.input()), window.input().types(), window.partitionBy()), context -> new Windowing(window, context));
-      default -> null;
-    });
+    return Optional.ofNullable(
+        switch (node) {
+          case Aggregate aggregate -> aggregate(aggregate, planner);
+          case Join join -> join(join, planner);
+          case Sort sort ->
+              planner.merge(
+                  then(
+                      planner.plan(sort.input()),
+                      context -> new Sorter(sort.types(), sort.keys(), context, context.memory())),
+                  sort.types(),
+                  sort.keys());
+          case TopK top -> topK(top, planner);
+          case Window window ->
+              then(
+                  planner.partition(
+                      planner.plan(window.input()), window.input().types(), window.partitionBy()),
+                  context -> new Windowing(window, context));
+          default -> null;
+        });
   }
 
   private static Pipeline aggregate(Aggregate node, TaskPlanner planner) {
@@ -40,16 +53,24 @@ public final class HoldingOperators implements OperatorPlanner {
     if (node.step() == Aggregate.Step.PARTIAL) {
       return then(input, context -> new Aggregation(node, context));
     }
-    Optional<Aggregate> partial = input.drivers() > 1 ? Aggregation.partialStepOf(node) : Optional.empty();
+    Optional<Aggregate> partial =
+        input.drivers() > 1 ? Aggregation.partialStepOf(node) : Optional.empty();
     if (partial.isEmpty()) {
       return complete(input, node, planner);
     }
-    Aggregate last = new Aggregate(partial.get(), Aggregate.Step.FINAL, IntStream.range(0, node.keys().size()).boxed().toList(), partial.get().calls());
+    Aggregate last =
+        new Aggregate(
+            partial.get(),
+            Aggregate.Step.FINAL,
+            IntStream.range(0, node.keys().size()).boxed().toList(),
+            partial.get().calls());
     return complete(then(input, context -> new Aggregation(partial.get(), context)), last, planner);
   }
 
   private static Pipeline complete(Pipeline input, Aggregate node, TaskPlanner planner) {
-    return then(planner.partition(input, node.input().types(), node.keys()), context -> new Aggregation(node, context));
+    return then(
+        planner.partition(input, node.input().types(), node.keys()),
+        context -> new Aggregation(node, context));
   }
 
   private static Pipeline join(Join node, TaskPlanner planner) {

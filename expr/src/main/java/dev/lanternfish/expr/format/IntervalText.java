@@ -11,7 +11,6 @@ import dev.lanternfish.expr.value.Times;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -35,15 +34,6 @@ final class IntervalText {
       Pattern.compile(
           "p(?=.)(?:(N)y)?(?:(N)m)?(?:(N)w)?(?:(N)d)?(?:t(?:(N)h)?(?:(N)m)?(?:(N)s)?)?"
               .replace("N", NUMBER));
-  private static final List<CalendarUnit> ISO_UNITS =
-      List.of(
-          CalendarUnit.YEAR,
-          CalendarUnit.MONTH,
-          CalendarUnit.WEEK,
-          CalendarUnit.DAY,
-          CalendarUnit.HOUR,
-          CalendarUnit.MINUTE,
-          CalendarUnit.SECOND);
 
   private final Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
   private Interval sum = Intervals.ZERO;
@@ -93,9 +83,9 @@ final class IntervalText {
   }
 
   private Interval readIso(Matcher iso) {
-    for (int i = 0; i < ISO_UNITS.size(); i++) {
+    for (int i = 0; i < CalendarUnit.USUAL.size(); i++) {
       if (iso.group(i + 1) != null) {
-        add(iso.group(i + 1), ISO_UNITS.get(i));
+        add(iso.group(i + 1), CalendarUnit.USUAL.get(i));
       }
     }
     return sum;

@@ -21,6 +21,10 @@ public non-sealed interface Kernel extends Implementation {
       return arguments.get(index);
     }
 
+    public Batch withArguments(Vector... others) {
+      return new Batch(List.of(others), size, type, context);
+    }
+
     public Vector result(long[] values) {
       return new LongVector(type, size, values, null);
     }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.expr.function.Library;
+
 /** Every built-in function. */
 public final class Builtins {
   public static final Library LIBRARY = new Library();

@@ -1,21 +1,22 @@
 package dev.lanternfish.expr.library;
 
-import java.util.Base64;
-import dev.lanternfish.expr.format.ByteText;
 import com.google.common.base.CharMatcher;
-import dev.lanternfish.expr.value.Errors;
-import java.util.HexFormat;
+import com.google.common.primitives.Bytes;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.format.ByteText;
 import dev.lanternfish.expr.function.Library;
-import java.util.List;
-import java.util.Locale;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.Texts;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.expr.value.Texts;
-import dev.lanternfish.core.type.Values;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
 
 /** Functions on bytea, digests and encodings. */
 final class ByteFunctions {
@@ -26,15 +27,28 @@ final class ByteFunctions {
   static void declare(Library library) {
     library.addKernel("length(bytea) int4", Loops.measure(Slice::length)).neverFails();
     library.addKernel("octet_length(bytea) int4", Loops.measure(Slice::length)).neverFails();
-    library.add("||(bytea, bytea) bytea", row -> Slices.wrappedBuffer(com.google.common.primitives.Bytes.concat(row.bytes(0), row.bytes(1)))).neverFails();
+    library
+        .add(
+            "||(bytea, bytea) bytea",
+            row -> Slices.wrappedBuffer(Bytes.concat(row.bytes(0), row.bytes(1))))
+        .neverFails();
     for (String type : List.of("text", "bytea")) {
-      library.add("md5(" + type + ") text", row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0)))).neverFails();
+      library
+          .add(
+              "md5(" + type + ") text",
+              row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0))))
+          .neverFails();
     }
     for (int bits : List.of(224, 256, 384, 512)) {
-      library.add("sha" + bits + "(bytea) bytea", row -> Slices.wrappedBuffer(digest("SHA-" + bits, row.bytes(0)))).neverFails();
+      library
+          .add(
+              "sha" + bits + "(bytea) bytea",
+              row -> Slices.wrappedBuffer(digest("SHA-" + bits, row.bytes(0))))
+          .neverFails();
     }
     library.add("encode(bytea, text) text", row -> encode(row.bytes(0), row.text(1)));
-    library.add("decode(text, text) bytea", row -> Slices.wrappedBuffer(decode(row.text(0), row.text(1))));
+    library.add(
+        "decode(text, text) bytea", row -> Slices.wrappedBuffer(decode(row.text(0), row.text(1))));
     library.add("convert_to(text, name) bytea", ByteFunctions::utf8);
     library.add("convert_from(bytea, name) text", row -> Texts.checkUtf8(utf8(row)).toStringUtf8());
   }
@@ -50,7 +64,9 @@ final class ByteFunctions {
   private static String encode(byte[] bytes, String format) {
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> HexFormat.of().formatHex(bytes);
-      case "base64" -> Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes) + (bytes.length > 0 && bytes.length % (BASE64_LINE / 4 * 3) == 0 ? "\n" : "");
+      case "base64" ->
+          Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes)
+              + (bytes.length > 0 && bytes.length % (BASE64_LINE / 4 * 3) == 0 ? "\n" : "");
       case "escape" -> ByteText.formatEscaped(bytes);
       default -> throw Errors.invalidParameter("unrecognized encoding");
     };

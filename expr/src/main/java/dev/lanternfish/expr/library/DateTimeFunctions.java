@@ -1,42 +1,56 @@
 package dev.lanternfish.expr.library;
 
-import java.util.function.BiConsumer;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.expr.Volatility;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.value.CalendarUnit;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
-import java.time.Instant;
-import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
-import dev.lanternfish.expr.function.Library;
-import java.util.List;
-import java.time.LocalDate;
-import dev.lanternfish.expr.function.Row;
-import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.value.Times;
-import dev.lanternfish.expr.Volatility;
+import dev.lanternfish.expr.value.Zones;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import dev.lanternfish.expr.value.Zones;
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /** The current time, time zones, ages, and building dates from their parts. */
 final class DateTimeFunctions {
   private DateTimeFunctions() {}
 
   static void declare(Library library) {
-    BiConsumer<String, RowFunction> stable = (declaration, function) -> library.add(declaration, function).neverFails().with(Volatility.SAME_IN_A_STATEMENT);
-    for (String name : List.of("now", "current_timestamp", "transaction_timestamp", "statement_timestamp")) {
+    BiConsumer<String, RowFunction> stable =
+        (declaration, function) ->
+            library.add(declaration, function).neverFails().with(Volatility.SAME_IN_A_STATEMENT);
+    for (String name :
+        List.of("now", "current_timestamp", "transaction_timestamp", "statement_timestamp")) {
       stable.accept(name + "() timestamptz", row -> Times.micros(row.batch().context().now()));
     }
     stable.accept("localtimestamp() timestamp", DateTimeFunctions::localNow);
     stable.accept("current_date() date", row -> Times.day(localNow(row)));
     stable.accept("localtime() time", row -> Times.timeOfDay(localNow(row)));
-    library.add("clock_timestamp() timestamptz", _ -> Times.micros(Instant.now())).neverFails().with(Volatility.VOLATILE);
+    library
+        .add("clock_timestamp() timestamptz", _ -> Times.micros(Instant.now()))
+        .neverFails()
+        .with(Volatility.VOLATILE);
     for (String zone : List.of("text", "interval")) {
-      library.add("timezone(" + zone + ", timestamptz) timestamp", row -> Times.toLocal(row.whole(1), zone(row.value(0))));
-      library.add("timezone(" + zone + ", timestamp) timestamptz", row -> Times.toInstant(row.whole(1), zone(row.value(0))));
+      library.add(
+          "timezone(" + zone + ", timestamptz) timestamp",
+          row -> Times.toLocal(row.whole(1), zone(row.value(0))));
+      library.add(
+          "timezone(" + zone + ", timestamp) timestamptz",
+          row -> Times.toInstant(row.whole(1), zone(row.value(0))));
     }
     for (String type : List.of("timestamp", "timestamptz")) {
-      library.add("age(" + type + ", " + type + ") interval", row -> age(local(row, 0), local(row, 1)));
-      stable.accept("age(" + type + ") interval", row -> age(Times.startOfDay(Times.day(localNow(row))), local(row, 0)));
+      library.add(
+          "age(" + type + ", " + type + ") interval", row -> age(local(row, 0), local(row, 1)));
+      stable.accept(
+          "age(" + type + ") interval",
+          row -> age(Times.startOfDay(Times.day(localNow(row))), local(row, 0)));
       library.add("date(" + type + ") date", row -> Times.day(local(row, 0))).neverFails();
     }
     for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
@@ -45,13 +59,27 @@ final class DateTimeFunctions {
     library.add("justify_hours(interval) interval", row -> Intervals.justifyHours(row.interval(0)));
     library.add("justify_days(interval) interval", row -> Intervals.justifyDays(row.interval(0)));
     library.add("justify_interval(interval) interval", row -> Intervals.justify(row.interval(0)));
-    library.add("to_timestamp(float8) timestamptz", row -> Times.checkTimestamp(Floats.toLong(row.real(0) * Times.MICROS_PER_SECOND)));
+    library.add(
+        "to_timestamp(float8) timestamptz",
+        row -> Times.checkTimestamp(Floats.toLong(row.real(0) * Times.MICROS_PER_SECOND)));
     library.add("make_date(int4, int4, int4) date", DateTimeFunctions::makeDate);
-    library.add("make_time(int4, int4, float8) time", row -> Times.clock(row.integer(0), row.integer(1), row.real(2)));
-    library.add("make_timestamp(int4, int4, int4, int4, int4, float8) timestamp", DateTimeFunctions::makeTimestamp);
-    library.add("make_timestamptz(int4, int4, int4, int4, int4, float8, text?) timestamptz", row -> Times.toInstant(makeTimestamp(row),
-        row.count() > 6 ? Zones.ofLiteral(row.text(6)).orElseGet(() -> Zones.resolve(row.text(6))) : row.zone()));
-    library.add("make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) interval", DateTimeFunctions::makeInterval);
+    library.add(
+        "make_time(int4, int4, float8) time",
+        row -> Times.clock(row.integer(0), row.integer(1), row.real(2)));
+    library.add(
+        "make_timestamp(int4, int4, int4, int4, int4, float8) timestamp",
+        DateTimeFunctions::makeTimestamp);
+    library.add(
+        "make_timestamptz(int4, int4, int4, int4, int4, float8, text?) timestamptz",
+        row ->
+            Times.toInstant(
+                makeTimestamp(row),
+                row.count() > 6
+                    ? Zones.ofLiteral(row.text(6)).orElseGet(() -> Zones.resolve(row.text(6)))
+                    : row.zone()));
+    library.add(
+        "make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) interval",
+        DateTimeFunctions::makeInterval);
   }
 
   /** A timestamp argument as the session's clocks show it. */
@@ -82,8 +110,12 @@ final class DateTimeFunctions {
     LocalDate start = Times.date(earlier);
     long micros = Times.timeOfDay(later) - Times.timeOfDay(earlier);
     int days = end.getDayOfMonth() - start.getDayOfMonth() - (micros < 0 ? 1 : 0);
-    int months = (end.getYear() - start.getYear()) * 12 + end.getMonthValue() - start.getMonthValue();
-    return new Interval(days < 0 ? months - 1 : months, days < 0 ? days + start.lengthOfMonth() : days, Times.timeOfDay(micros));
+    int months =
+        (end.getYear() - start.getYear()) * 12 + end.getMonthValue() - start.getMonthValue();
+    return new Interval(
+        days < 0 ? months - 1 : months,
+        days < 0 ? days + start.lengthOfMonth() : days,
+        Times.timeOfDay(micros));
   }
 
   private static long makeDate(Row row) {
@@ -91,18 +123,22 @@ final class DateTimeFunctions {
     if (year == 0) {
       throw Errors.fieldOutOfRange();
     }
-    return Times.checkDate(LocalDate.of(year < 0 ? year + 1 : year, row.integer(1), row.integer(2)).toEpochDay());
+    return Times.checkDate(
+        LocalDate.of(year < 0 ? year + 1 : year, row.integer(1), row.integer(2)).toEpochDay());
   }
 
   private static long makeTimestamp(Row row) {
-    return Times.startOfDay(makeDate(row)) + Times.clock(row.integer(3), row.integer(4), row.real(5));
+    return Times.startOfDay(makeDate(row))
+        + Times.clock(row.integer(3), row.integer(4), row.real(5));
   }
 
   private static Interval makeInterval(Row row) {
     Interval sum = Intervals.ZERO;
     for (int i = 0; i < row.count(); i++) {
       double amount = ((Number) row.value(i)).doubleValue();
-      sum = Intervals.add(sum, Intervals.scale(CalendarUnit.USUAL.get(i).length(), part -> part * amount));
+      sum =
+          Intervals.add(
+              sum, Intervals.scale(CalendarUnit.USUAL.get(i).length(), part -> part * amount));
     }
     return sum;
   }

@@ -1,12 +1,13 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.core.type.Interval;
-import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.function.Library;
-import java.util.List;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.value.Times;
 import java.time.ZoneOffset;
+import java.util.List;
+
 /** Arithmetic on dates, times and intervals. */
 final class DateTimeOperators {
   private DateTimeOperators() {}
@@ -17,24 +18,40 @@ final class DateTimeOperators {
     }
     library.addKernel("-(date, int4) date", Loops.zip((a, b) -> Times.checkDate(a - b)));
     library.addKernel("-(date, date) int4", Loops.zip((a, b) -> a - b)).neverFails();
-    library.addKernel("+(date, time) timestamp", Loops.zip((date, time) -> Times.startOfDay(date) + time));
-    library.addKernel("+(time, date) timestamp", Loops.zip((time, date) -> Times.startOfDay(date) + time));
-    library.add("-(time, time) interval", row -> new Interval(0, 0, row.whole(0) - row.whole(1))).neverFails();
+    library.addKernel(
+        "+(date, time) timestamp", Loops.zip((date, time) -> Times.startOfDay(date) + time));
+    library.addKernel(
+        "+(time, date) timestamp", Loops.zip((time, date) -> Times.startOfDay(date) + time));
+    library
+        .add("-(time, time) interval", row -> new Interval(0, 0, row.whole(0) - row.whole(1)))
+        .neverFails();
     for (String type : List.of("timestamp", "timestamptz")) {
-      library.add("-(" + type + ", " + type + ") interval", row -> Intervals.between(row.whole(1), row.whole(0)));
+      library.add(
+          "-(" + type + ", " + type + ") interval",
+          row -> Intervals.between(row.whole(1), row.whole(0)));
     }
     for (String type : List.of("date", "time", "timestamp", "timestamptz")) {
       String result = ") " + (type.equals("date") ? "timestamp" : type);
       library.add("+(" + type + ", interval" + result, row -> plus(row, 0, row.interval(1)));
       library.add("+(interval, " + type + result, row -> plus(row, 1, row.interval(0)));
-      library.add("-(" + type + ", interval" + result, row -> plus(row, 0, Intervals.negate(row.interval(1))));
+      library.add(
+          "-(" + type + ", interval" + result,
+          row -> plus(row, 0, Intervals.negate(row.interval(1))));
     }
-    library.add("+(interval, interval) interval", row -> Intervals.add(row.interval(0), row.interval(1)));
-    library.add("-(interval, interval) interval", row -> Intervals.add(row.interval(0), Intervals.negate(row.interval(1))));
+    library.add(
+        "+(interval, interval) interval", row -> Intervals.add(row.interval(0), row.interval(1)));
+    library.add(
+        "-(interval, interval) interval",
+        row -> Intervals.add(row.interval(0), Intervals.negate(row.interval(1))));
     library.add("-(interval) interval", row -> Intervals.negate(row.interval(0)));
-    library.add("*(interval, float8) interval", row -> Intervals.scale(row.interval(0), part -> part * row.real(1)));
-    library.add("*(float8, interval) interval", row -> Intervals.scale(row.interval(1), part -> part * row.real(0)));
-    library.add("/(interval, float8) interval", row -> Intervals.divide(row.interval(0), row.real(1)));
+    library.add(
+        "*(interval, float8) interval",
+        row -> Intervals.scale(row.interval(0), part -> part * row.real(1)));
+    library.add(
+        "*(float8, interval) interval",
+        row -> Intervals.scale(row.interval(1), part -> part * row.real(0)));
+    library.add(
+        "/(interval, float8) interval", row -> Intervals.divide(row.interval(0), row.real(1)));
   }
 
   private static long plus(Row row, int index, Interval interval) {

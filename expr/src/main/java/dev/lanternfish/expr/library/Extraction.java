@@ -1,32 +1,47 @@
 package dev.lanternfish.expr.library;
 
-import java.math.BigDecimal;
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Intervals;
+import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.DecimalVector;
-import dev.lanternfish.core.type.Interval;
-import dev.lanternfish.expr.value.Intervals;
-import java.time.temporal.IsoFields;
-import dev.lanternfish.expr.function.Kernel;
-import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.expr.function.Library;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Locale;
-import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.function.Row;
-import java.util.Set;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.value.Times;
-import java.util.function.ToLongFunction;
+import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
+import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.time.ZoneId;
-import static java.util.Objects.requireNonNull;
+import java.time.temporal.IsoFields;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /** extract and date_part. */
 final class Extraction {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
-  private static final Set<String> OTHER_FIELDS = Set.of("epoch", "dow", "isodow", "doy", "isoyear", "julian", "timezone", "timezone_hour", "timezone_minute");
-  private static final Set<String> CLOCK_FIELDS = Set.of("microsecond", "millisecond", "second", "minute", "hour");
+  private static final Set<String> OTHER_FIELDS =
+      Set.of(
+          "epoch",
+          "dow",
+          "isodow",
+          "doy",
+          "isoyear",
+          "julian",
+          "timezone",
+          "timezone_hour",
+          "timezone_minute");
+  private static final Set<String> CLOCK_FIELDS =
+      Set.of("microsecond", "millisecond", "second", "minute", "hour");
 
   /** A field of one type: its digits for a value, and how many of those come after the point. */
   private record Field(LongUnaryOperator digits, int scale) {}
@@ -35,23 +50,27 @@ final class Extraction {
 
   static void declare(Library library) {
     for (String type : List.of("date", "time", "timestamp", "timestamptz")) {
-      library.addKernel("extract(text, " + type + ") numeric", batch -> extract(batch, batch.argument(1).type()));
-      // Unlike extract, date_part takes a date for its midnight.
-      library.addKernel("date_part(text, " + type + ") float8", batch -> toFloats(batch, batch.argument(1).type().kind() != Kind.DATE ? extract(batch, batch.argument(1).type())
-          : extract(new Kernel.Batch(List.of(batch.argument(0), Loops.map(Times::startOfDay).apply(batch.withArguments(batch.argument(1)))), batch.size(), batch.type(), batch.context()), SqlType.TIMESTAMP)));
+      library.addKernel("extract(text, " + type + ") numeric", Extraction::extract);
+
+      library.addKernel("date_part(text, " + type + ") float8", Extraction::datePart);
     }
     library.add("extract(text, interval) numeric", Extraction::ofInterval);
     library.add("date_part(text, interval) float8", row -> ofInterval(row).doubleValue());
   }
 
-  private static DecimalVector extract(Kernel.Batch batch, SqlType type) {
+  private static DecimalVector extract(Kernel.Batch batch) {
+    SqlType type = batch.argument(1).type();
     long[] values = batch.argument(1).longs();
     long[] digits = new long[batch.size()];
     short[] scales = new short[digits.length];
     Field field = null;
     for (int row = 0; row < digits.length; row++) {
       if (field == null || !(batch.argument(0) instanceof ConstantVector)) {
-        field = field(name((String) requireNonNull(batch.argument(0).get(row))), type, batch.context().timeZone());
+        field =
+            field(
+                name((String) requireNonNull(batch.argument(0).get(row))),
+                type,
+                batch.context().timeZone());
       }
       digits[row] = field.digits().applyAsLong(values[row]);
       scales[row] = (short) field.scale();
@@ -59,43 +78,77 @@ final class Extraction {
     return new DecimalVector(SqlType.NUMERIC, digits.length, digits, scales, null);
   }
 
-  private static Vector toFloats(Kernel.Batch batch, DecimalVector decimals) {
-    return CastKernels.of(SqlType.NUMERIC, SqlType.DOUBLE, true).apply(batch.withArguments(decimals));
+  /** Unlike extract, it takes a date for its midnight. */
+  private static Vector datePart(Kernel.Batch batch) {
+    Vector values = batch.argument(1);
+    if (values.type().kind() == Kind.DATE) {
+      values =
+          new LongVector(
+              SqlType.TIMESTAMP,
+              batch.size(),
+              Arrays.stream(values.longs(), 0, batch.size()).map(Times::startOfDay).toArray(),
+              null);
+    }
+    Vector decimals = extract(batch.withArguments(batch.argument(0), values));
+    return CastKernels.of(SqlType.NUMERIC, SqlType.DOUBLE, true)
+        .apply(batch.withArguments(decimals));
   }
 
   private static String name(String spelling) {
     String lower = spelling.toLowerCase(Locale.ROOT);
-    return OTHER_FIELDS.contains(lower) ? lower : Truncation.unit(lower).name().toLowerCase(Locale.ROOT);
+    return OTHER_FIELDS.contains(lower)
+        ? lower
+        : Truncation.unit(lower).name().toLowerCase(Locale.ROOT);
   }
 
   private static Field field(String name, SqlType type, ZoneId sessionZone) {
     Kind kind = type.kind();
     ZoneId zone = Times.zoneOf(type, sessionZone);
     if (name.equals("epoch")) {
-      return kind == Kind.DATE ? new Field(days -> days * 86_400, 0) : new Field(micros -> micros, 6);
+      return kind == Kind.DATE
+          ? new Field(days -> days * 86_400, 0)
+          : new Field(micros -> micros, 6);
     }
     if (name.startsWith("timezone") && kind == Kind.TIMESTAMPTZ) {
-      return new Field(instant -> {
-        int seconds = Times.offsetAt(instant, zone).getTotalSeconds();
-        return name.endsWith("hour") ? seconds / 3600 : name.endsWith("minute") ? seconds / 60 % 60 : seconds;
-      }, 0);
+      return new Field(
+          instant -> {
+            int seconds = Times.offsetAt(instant, zone).getTotalSeconds();
+            return name.endsWith("hour")
+                ? seconds / 3600
+                : name.endsWith("minute") ? seconds / 60 % 60 : seconds;
+          },
+          0);
     }
     if (CLOCK_FIELDS.contains(name) && kind != Kind.DATE) {
       Field clock = clockField(name);
-      return kind == Kind.TIME ? clock : new Field(micros -> clock.digits().applyAsLong(Times.timeOfDay(Times.toLocal(micros, zone))), clock.scale());
+      return kind == Kind.TIME
+          ? clock
+          : new Field(
+              micros -> clock.digits().applyAsLong(Times.timeOfDay(Times.toLocal(micros, zone))),
+              clock.scale());
     }
-    ToLongFunction<LocalDate> ofDate = kind == Kind.TIME || (name.equals("julian") && kind != Kind.DATE) ? null : dateField(name);
+    ToLongFunction<LocalDate> ofDate =
+        kind == Kind.TIME || (name.equals("julian") && kind != Kind.DATE) ? null : dateField(name);
     if (ofDate == null) {
       throw Truncation.unsupported(name, type);
     }
-    return new Field(value -> ofDate.applyAsLong(kind == Kind.DATE ? LocalDate.ofEpochDay(value) : Times.date(Times.toLocal(value, zone))), 0);
+    return new Field(
+        value ->
+            ofDate.applyAsLong(
+                kind == Kind.DATE
+                    ? LocalDate.ofEpochDay(value)
+                    : Times.date(Times.toLocal(value, zone))),
+        0);
   }
 
   private static Field clockField(String name) {
     return switch (name) {
       case "hour" -> new Field(micros -> micros / Times.MICROS_PER_HOUR, 0);
       case "minute" -> new Field(micros -> micros / Times.MICROS_PER_MINUTE % 60, 0);
-      default -> new Field(micros -> micros % Times.MICROS_PER_MINUTE, name.equals("second") ? 6 : name.equals("millisecond") ? 3 : 0);
+      default ->
+          new Field(
+              micros -> micros % Times.MICROS_PER_MINUTE,
+              name.equals("second") ? 6 : name.equals("millisecond") ? 3 : 0);
     };
   }
 
@@ -112,7 +165,8 @@ final class Extraction {
       case "dow" -> date -> date.getDayOfWeek().getValue() % 7;
       case "isodow" -> date -> date.getDayOfWeek().getValue();
       case "doy" -> LocalDate::getDayOfYear;
-      case "isoyear" -> date -> Times.calendarYear(LocalDate.ofYearDay(date.get(IsoFields.WEEK_BASED_YEAR), 1));
+      case "isoyear" ->
+          date -> Times.calendarYear(LocalDate.ofYearDay(date.get(IsoFields.WEEK_BASED_YEAR), 1));
       case "julian" -> date -> date.toEpochDay() + JULIAN_DAY_OF_EPOCH;
       default -> null;
     };
@@ -127,15 +181,19 @@ final class Extraction {
       return BigDecimal.valueOf(clock.digits().applyAsLong(interval.micros()), clock.scale());
     }
     if (name.equals("epoch")) {
-      long seconds = months / 12 * 31_557_600L + (months % 12 * (long) Intervals.DAYS_PER_MONTH + interval.days()) * 86_400;
+      long seconds =
+          months / 12 * 31_557_600L
+              + (months % 12 * (long) Intervals.DAYS_PER_MONTH + interval.days()) * 86_400;
       return BigDecimal.valueOf(seconds).add(BigDecimal.valueOf(interval.micros(), 6));
     }
-    return BigDecimal.valueOf(switch (name) {
-      case "day" -> interval.days();
-      case "month" -> months % 12;
-      case "quarter" -> months % 12 / 3 + 1;
-      case "year", "decade", "century", "millennium" -> months / Truncation.unit(name).length().months();
-      default -> throw Truncation.unsupported(name, SqlType.INTERVAL);
-    });
+    return BigDecimal.valueOf(
+        switch (name) {
+          case "day" -> interval.days();
+          case "month" -> months % 12;
+          case "quarter" -> months % 12 / 3 + 1;
+          case "year", "decade", "century", "millennium" ->
+              months / Truncation.unit(name).length().months();
+          default -> throw Truncation.unsupported(name, SqlType.INTERVAL);
+        });
   }
 }

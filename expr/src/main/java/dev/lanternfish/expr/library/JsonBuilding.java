@@ -1,26 +1,24 @@
 package dev.lanternfish.expr.library;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import dev.lanternfish.expr.value.Errors;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import dev.lanternfish.expr.value.JsonText;
-import dev.lanternfish.expr.value.JsonValues;
-import dev.lanternfish.expr.function.Library;
-import java.util.List;
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.function.Overload;
-import dev.lanternfish.expr.function.Row;
+import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import java.util.stream.Stream;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Overload;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
+import dev.lanternfish.expr.value.JsonValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Making and changing json and jsonb. */
 final class JsonBuilding {
@@ -28,22 +26,44 @@ final class JsonBuilding {
 
   static void declare(Library library) {
     for (String type : List.of("json", "jsonb")) {
-      BiFunction<String, Function<Row, String>, Overload> add = (call, function) ->
-          library.add((call + " J").replace("J", type), row -> type.equals("json") ? function.apply(row) : JsonText.normalize(function.apply(row)));
-      add.apply("to_J(any)", row -> toJson(row, 0));
-      add.apply("J_build_array(any?...)", row -> IntStream.range(0, row.count()).mapToObj(i -> toJson(row, i)).collect(Collectors.joining(", ", "[", "]"))).seesNulls();
-      add.apply("J_build_object(any?...)", JsonBuilding::object).seesNulls();
-      add.apply("J_strip_nulls(J)", row -> stripNulls(row.text(0).strip()));
+      add(library, type, "to_J(any)", row -> toJson(row, 0));
+      add(
+              library,
+              type,
+              "J_build_array(any?...)",
+              row ->
+                  IntStream.range(0, row.count())
+                      .mapToObj(i -> toJson(row, i))
+                      .collect(Collectors.joining(", ", "[", "]")))
+          .seesNulls();
+      add(library, type, "J_build_object(any?...)", JsonBuilding::object).seesNulls();
+      add(library, type, "J_strip_nulls(J)", row -> stripNulls(row.text(0).strip()));
     }
-    BiConsumer<String, Function<Row, String>> change = (call, function) -> library.add(call + " jsonb", row -> JsonText.normalize(function.apply(row)));
-    change.accept("||(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
-    change.accept("-(jsonb, text)", row -> without(row.text(0), List.of(row.text(1))));
-    change.accept("-(jsonb, text[])", row -> without(row.text(0), row.array(1)));
-    change.accept("-(jsonb, int4)", JsonBuilding::withoutElement);
-    change.accept("#-(jsonb, text[])", row -> set(container(row.text(0)), row.array(1), null, false));
-    change.accept("jsonb_set(jsonb, text[], jsonb, bool?)", row -> set(container(row.text(0)), row.array(1), row.text(2), row.count() < 4 || row.bool(3)));
+    add(library, "jsonb", "||(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
+    add(library, "jsonb", "-(jsonb, text)", row -> without(row.text(0), List.of(row.text(1))));
+    add(library, "jsonb", "-(jsonb, text[])", row -> without(row.text(0), row.array(1)));
+    add(library, "jsonb", "-(jsonb, int4)", JsonBuilding::withoutElement);
+    add(
+        library,
+        "jsonb",
+        "#-(jsonb, text[])",
+        row -> set(container(row.text(0)), row.array(1), null, false));
+    add(
+        library,
+        "jsonb",
+        "jsonb_set(jsonb, text[], jsonb, bool?)",
+        row ->
+            set(container(row.text(0)), row.array(1), row.text(2), row.count() < 4 || row.bool(3)));
     library.add("array_to_json(T[]) json", row -> toJson(row, 0));
     library.add("jsonb_pretty(jsonb) text", row -> pretty(row.text(0), "\n"));
+  }
+
+  /** Declares a function that returns the type, for which J stands in the call. */
+  private static Overload add(
+      Library library, String type, String call, Function<Row, String> function) {
+    return library.add(
+        (call + " J").replace("J", type),
+        row -> type.equals("json") ? function.apply(row) : JsonText.normalize(function.apply(row)));
   }
 
   private static String toJson(Row row, int index) {
@@ -54,7 +74,12 @@ final class JsonBuilding {
     if (row.count() % 2 != 0) {
       throw Errors.invalidParameter("argument list must have even number of elements");
     }
-    return IntStream.range(0, row.count() / 2).mapToObj(i -> JsonValues.toKey(row.nullable(2 * i), row.type(2 * i), row.zone()) + " : " + toJson(row, 2 * i + 1))
+    return IntStream.range(0, row.count() / 2)
+        .mapToObj(
+            i ->
+                JsonValues.toKey(row.nullable(2 * i), row.type(2 * i), row.zone())
+                    + " : "
+                    + toJson(row, 2 * i + 1))
         .collect(Collectors.joining(", ", "{", "}"));
   }
 
@@ -70,25 +95,50 @@ final class JsonBuilding {
   }
 
   private static String assemble(Shape shape, Stream<Part> parts) {
-    return shape == Shape.ARRAY ? parts.map(Part::json).collect(Collectors.joining(",", "[", "]"))
-        : parts.map(part -> JsonText.quote(part.key()) + ":" + part.json()).collect(Collectors.joining(",", "{", "}"));
+    return shape == Shape.ARRAY
+        ? parts.map(Part::json).collect(Collectors.joining(",", "[", "]"))
+        : parts
+            .map(part -> JsonText.quote(part.key()) + ":" + part.json())
+            .collect(Collectors.joining(",", "{", "}"));
   }
 
   private static String stripNulls(String json) {
     Shape shape = JsonText.shape(json);
-    return !isContainer(json) ? json : assemble(shape, JsonText.parts(json).stream()
-        .filter(part -> shape == Shape.ARRAY || JsonText.shape(part.json()) != Shape.NULL).map(part -> new Part(part.key(), stripNulls(part.json()))));
+    return !isContainer(json)
+        ? json
+        : assemble(
+            shape,
+            JsonText.parts(json).stream()
+                .filter(part -> shape == Shape.ARRAY || JsonText.shape(part.json()) != Shape.NULL)
+                .map(part -> new Part(part.key(), stripNulls(part.json()))));
   }
 
   private static String concat(String left, String right) {
-    Shape shape = JsonText.shape(left) == Shape.OBJECT && JsonText.shape(right) == Shape.OBJECT ? Shape.OBJECT : Shape.ARRAY;
-    return assemble(shape, Stream.of(left, right).flatMap(json -> JsonText.shape(json) == shape ? JsonText.parts(json).stream() : Stream.of(new Part("", json))));
+    Shape shape =
+        JsonText.shape(left) == Shape.OBJECT && JsonText.shape(right) == Shape.OBJECT
+            ? Shape.OBJECT
+            : Shape.ARRAY;
+    return assemble(
+        shape,
+        Stream.of(left, right)
+            .flatMap(
+                json ->
+                    JsonText.shape(json) == shape
+                        ? JsonText.parts(json).stream()
+                        : Stream.of(new Part("", json))));
   }
 
   private static String without(String json, List<?> keys) {
     Shape shape = JsonText.shape(container(json));
-    return assemble(shape, JsonText.parts(json).stream().filter(part ->
-        shape == Shape.OBJECT ? !keys.contains(part.key()) : JsonText.shape(part.json()) != Shape.STRING || !keys.contains(JsonText.unquote(part.json()))));
+    return assemble(
+        shape,
+        JsonText.parts(json).stream()
+            .filter(
+                part ->
+                    shape == Shape.OBJECT
+                        ? !keys.contains(part.key())
+                        : JsonText.shape(part.json()) != Shape.STRING
+                            || !keys.contains(JsonText.unquote(part.json()))));
   }
 
   private static String withoutElement(Row row) {
@@ -99,7 +149,8 @@ final class JsonBuilding {
   }
 
   /** Replaces what a path leads to, or removes it if there is no replacement. */
-  private static String set(String json, List<?> path, @Nullable String replacement, boolean create) {
+  private static String set(
+      String json, List<?> path, @Nullable String replacement, boolean create) {
     if (path.isEmpty() || !isContainer(json)) {
       return json;
     }
@@ -108,13 +159,20 @@ final class JsonBuilding {
     }
     Shape shape = JsonText.shape(json);
     List<Part> parts = new ArrayList<>(JsonText.parts(json));
-    int index = shape == Shape.OBJECT ? Lists.transform(parts, Part::key).indexOf(step) : arrayIndex(step, parts.size());
+    int index =
+        shape == Shape.OBJECT
+            ? Lists.transform(parts, Part::key).indexOf(step)
+            : arrayIndex(step, parts.size());
     if (index < 0 || index >= parts.size()) {
       if (create && replacement != null && path.size() == 1) {
         parts.add(Math.clamp(index, 0, parts.size()), new Part(step, replacement));
       }
     } else if (path.size() > 1) {
-      parts.set(index, new Part(step, set(parts.get(index).json(), path.subList(1, path.size()), replacement, create)));
+      parts.set(
+          index,
+          new Part(
+              step,
+              set(parts.get(index).json(), path.subList(1, path.size()), replacement, create)));
     } else if (replacement == null) {
       parts.remove(index);
     } else {
@@ -126,7 +184,8 @@ final class JsonBuilding {
   private static int arrayIndex(String step, int size) {
     Integer index = Ints.tryParse(step);
     if (index == null) {
-      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "a path element is not an integer");
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "a path element is not an integer");
     }
     return index < 0 ? index + size : index;
   }
@@ -137,7 +196,12 @@ final class JsonBuilding {
     }
     boolean object = JsonText.shape(json) == Shape.OBJECT;
     String inner = lineStart + "    ";
-    return JsonText.parts(json).stream().map(part -> inner + (object ? JsonText.quote(part.key()) + ": " : "") + pretty(part.json(), inner))
+    return JsonText.parts(json).stream()
+        .map(
+            part ->
+                inner
+                    + (object ? JsonText.quote(part.key()) + ": " : "")
+                    + pretty(part.json(), inner))
         .collect(Collectors.joining(",", object ? "{" : "[", lineStart + (object ? "}" : "]")));
   }
 }

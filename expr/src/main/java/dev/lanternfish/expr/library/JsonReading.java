@@ -1,25 +1,25 @@
 package dev.lanternfish.expr.library;
 
-import java.util.Arrays;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
-import dev.lanternfish.expr.value.Errors;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
-import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.SetFunction;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.expr.value.JsonText.Part;
+import dev.lanternfish.expr.value.JsonText.Shape;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.lanternfish.expr.function.Row;
 import java.util.Set;
-import dev.lanternfish.expr.function.SetFunction;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.lanternfish.expr.value.JsonText.Part;
-import dev.lanternfish.expr.value.JsonText.Shape;
+import org.jspecify.annotations.Nullable;
 
 /** Looking into json and jsonb. */
 final class JsonReading {
@@ -27,42 +27,90 @@ final class JsonReading {
 
   static void declare(Library library) {
     for (String type : List.of("json", "jsonb")) {
-      Map<String, Function<Row, @Nullable String>> lookups = Map.of(
-          "->(J, text)", row -> member(row.text(0), row.text(1)),
-          "->(J, int4)", row -> element(row.text(0), row.integer(1)),
-          "#>(J, text[])", row -> follow(row.text(0), row.array(1)),
-          "J_extract_path(J, text...)", row -> follow(row.text(0), IntStream.range(1, row.count()).mapToObj(row::text).toList()));
-      lookups.forEach((call, lookup) -> {
-        library.add((call + " J").replace("J", type), lookup::apply).neverFails();
-        String asText = call.replace(">(", ">>(").replace("path(", "path_text(").replace("J", type);
-        library.add(asText + " text", row -> lookup.apply(row) instanceof String json ? JsonText.unquote(json) : null).neverFails();
-      });
-      BiConsumer<String, SetFunction> addSet = (declaration, function) -> library.addSet(declaration.replace("J", type), function);
-      addSet.accept("J_array_elements(J) value:J", row -> parts(row, Shape.ARRAY).stream().map(Part::json));
-      addSet.accept("J_array_elements_text(J) value:text", row -> parts(row, Shape.ARRAY).stream().map(Part::json).map(JsonText::unquote));
-      addSet.accept("J_object_keys(J) text", row -> parts(row, Shape.OBJECT).stream().map(Part::key));
-      addSet.accept("J_each(J) key:text,value:J", row -> parts(row, Shape.OBJECT).stream().map(part -> List.of(part.key(), part.json())));
-      addSet.accept("J_each_text(J) key:text,value:text", row -> parts(row, Shape.OBJECT).stream().map(part -> Arrays.asList(part.key(), JsonText.unquote(part.json()))));
-      library.add("J_array_length(J) int4".replace("J", type), row -> parts(row, Shape.ARRAY).size());
-      library.add("J_typeof(J) text".replace("J", type), row -> JsonText.shape(row.text(0)).name().toLowerCase(Locale.ROOT)).neverFails();
+      Map<String, Function<Row, @Nullable String>> lookups =
+          Map.of(
+              "->(J, text)", row -> member(row.text(0), row.text(1)),
+              "->(J, int4)", row -> element(row.text(0), row.integer(1)),
+              "#>(J, text[])", row -> follow(row.text(0), row.array(1)),
+              "J_extract_path(J, text...)",
+                  row ->
+                      follow(
+                          row.text(0),
+                          IntStream.range(1, row.count()).mapToObj(row::text).toList()));
+      lookups.forEach(
+          (call, lookup) -> {
+            library.add((call + " J").replace("J", type), lookup::apply).neverFails();
+            String asText =
+                call.replace(">(", ">>(").replace("path(", "path_text(").replace("J", type);
+            library
+                .add(
+                    asText + " text",
+                    row -> lookup.apply(row) instanceof String json ? JsonText.unquote(json) : null)
+                .neverFails();
+          });
+      BiConsumer<String, SetFunction> addSet =
+          (declaration, function) -> library.addSet(declaration.replace("J", type), function);
+      addSet.accept(
+          "J_array_elements(J) value:J", row -> parts(row, Shape.ARRAY).stream().map(Part::json));
+      addSet.accept(
+          "J_array_elements_text(J) value:text",
+          row -> parts(row, Shape.ARRAY).stream().map(Part::json).map(JsonText::unquote));
+      addSet.accept(
+          "J_object_keys(J) text", row -> parts(row, Shape.OBJECT).stream().map(Part::key));
+      addSet.accept(
+          "J_each(J) key:text,value:J",
+          row -> parts(row, Shape.OBJECT).stream().map(part -> List.of(part.key(), part.json())));
+      addSet.accept(
+          "J_each_text(J) key:text,value:text",
+          row ->
+              parts(row, Shape.OBJECT).stream()
+                  .map(part -> Arrays.asList(part.key(), JsonText.unquote(part.json()))));
+      library.add(
+          "J_array_length(J) int4".replace("J", type), row -> parts(row, Shape.ARRAY).size());
+      library
+          .add(
+              "J_typeof(J) text".replace("J", type),
+              row -> JsonText.shape(row.text(0)).name().toLowerCase(Locale.ROOT))
+          .neverFails();
     }
     library.add("@>(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1))).neverFails();
     library.add("<@(jsonb, jsonb) bool", row -> contains(row.text(1), row.text(0))).neverFails();
     library.add("?(jsonb, text) bool", row -> keys(row.text(0)).contains(row.text(1))).neverFails();
     library.alias("jsonb_exists", "?");
-    library.add("?|(jsonb, text[]) bool", row -> row.array(1).stream().filter(Objects::nonNull).anyMatch(keys(row.text(0))::contains)).neverFails();
-    library.add("?&(jsonb, text[]) bool", row -> row.array(1).stream().filter(Objects::nonNull).allMatch(keys(row.text(0))::contains)).neverFails();
+    library
+        .add(
+            "?|(jsonb, text[]) bool",
+            row ->
+                row.array(1).stream()
+                    .filter(Objects::nonNull)
+                    .anyMatch(keys(row.text(0))::contains))
+        .neverFails();
+    library
+        .add(
+            "?&(jsonb, text[]) bool",
+            row ->
+                row.array(1).stream()
+                    .filter(Objects::nonNull)
+                    .allMatch(keys(row.text(0))::contains))
+        .neverFails();
   }
 
   private static List<Part> parts(Row row, Shape wanted) {
     if (JsonText.shape(row.text(0)) != wanted) {
-      throw Errors.invalidParameter("the JSON value is not an " + wanted.name().toLowerCase(Locale.ROOT));
+      throw Errors.invalidParameter(
+          "the JSON value is not an " + wanted.name().toLowerCase(Locale.ROOT));
     }
     return JsonText.parts(row.text(0));
   }
 
   private static @Nullable String member(String json, String key) {
-    return JsonText.shape(json) != Shape.OBJECT ? null : JsonText.parts(json).reversed().stream().filter(part -> part.key().equals(key)).findFirst().map(Part::json).orElse(null);
+    return JsonText.shape(json) != Shape.OBJECT
+        ? null
+        : JsonText.parts(json).reversed().stream()
+            .filter(part -> part.key().equals(key))
+            .findFirst()
+            .map(Part::json)
+            .orElse(null);
   }
 
   /** A negative index counts from the end. */
@@ -86,18 +134,23 @@ final class JsonReading {
 
   /** An object's keys, an array's strings, or a string itself. */
   private static Set<String> keys(String json) {
-    Stream<String> quoted = switch (JsonText.shape(json)) {
-      case OBJECT -> JsonText.parts(json).stream().map(part -> JsonText.quote(part.key()));
-      case ARRAY -> JsonText.parts(json).stream().map(Part::json);
-      default -> Stream.of(json);
-    };
-    return quoted.filter(value -> JsonText.shape(value) == Shape.STRING).map(JsonText::unquote).collect(Collectors.toSet());
+    Stream<String> quoted =
+        switch (JsonText.shape(json)) {
+          case OBJECT -> JsonText.parts(json).stream().map(part -> JsonText.quote(part.key()));
+          case ARRAY -> JsonText.parts(json).stream().map(Part::json);
+          default -> Stream.of(json);
+        };
+    return quoted
+        .filter(value -> JsonText.shape(value) == Shape.STRING)
+        .map(JsonText::unquote)
+        .collect(Collectors.toSet());
   }
 
   /** Only at the top does an array contain a bare scalar. */
   private static boolean contains(String outer, String inner) {
     boolean scalar = JsonText.shape(inner).compareTo(Shape.ARRAY) < 0;
-    return containsAlike(outer, scalar && JsonText.shape(outer) == Shape.ARRAY ? "[" + inner + "]" : inner);
+    return containsAlike(
+        outer, scalar && JsonText.shape(outer) == Shape.ARRAY ? "[" + inner + "]" : inner);
   }
 
   private static boolean containsAlike(String outer, String inner) {
@@ -106,6 +159,13 @@ final class JsonReading {
       return JsonText.compare(outer, inner) == 0;
     }
     List<Part> offered = JsonText.parts(outer);
-    return JsonText.parts(inner).stream().allMatch(wanted -> offered.stream().anyMatch(part -> part.key().equals(wanted.key()) && containsAlike(part.json(), wanted.json())));
+    return JsonText.parts(inner).stream()
+        .allMatch(
+            wanted ->
+                offered.stream()
+                    .anyMatch(
+                        part ->
+                            part.key().equals(wanted.key())
+                                && containsAlike(part.json(), wanted.json())));
   }
 }

@@ -1,10 +1,17 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
+import io.trino.spi.block.VariableWidthBlockBuilder;
+import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 
-/** Kernels over fixed-width values, from a function of one row. */
+/** Kernels from a function of one row that needs no Java objects. */
 final class Loops {
   private Loops() {}
 
@@ -29,5 +36,32 @@ final class Loops {
       }
       return batch.result(result);
     };
+  }
+
+  static Kernel mapFloats(DoubleUnaryOperator function) {
+    return map(
+        bits -> Double.doubleToRawLongBits(function.applyAsDouble(Double.longBitsToDouble(bits))));
+  }
+
+  static Kernel measure(ToLongFunction<Slice> function) {
+    return batch -> {
+      ByteRanges bytes = batch.argument(0).bytes();
+      long[] result = new long[batch.size()];
+      Arrays.setAll(result, row -> function.applyAsLong(bytes.slice(row)));
+      return batch.result(result);
+    };
+  }
+
+  interface BytesFunction {
+    Slice apply(Slice bytes, int row);
+  }
+
+  static Vector mapBytes(Kernel.Batch batch, BytesFunction function) {
+    ByteRanges bytes = batch.argument(0).bytes();
+    VariableWidthBlockBuilder out = new VariableWidthBlockBuilder(null, batch.size(), batch.size());
+    for (int row = 0; row < batch.size(); row++) {
+      out.writeEntry(function.apply(bytes.slice(row), row));
+    }
+    return Vector.of(batch.type(), out.buildValueBlock());
   }
 }

@@ -1,28 +1,29 @@
 package dev.lanternfish.expr.library;
 
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
-import java.math.BigInteger;
+import com.google.common.math.BigIntegerMath;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.Volatility;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.expr.value.Decimals;
-import java.util.function.DoubleUnaryOperator;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.value.Integers;
-import dev.lanternfish.expr.function.Kernel;
-import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.value.Transcendentals;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
-import dev.lanternfish.expr.function.Overload;
-import java.math.RoundingMode;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.SqlType;
 import java.util.concurrent.ThreadLocalRandom;
-import dev.lanternfish.expr.value.Transcendentals;
-import dev.lanternfish.expr.TypeNames;
-import dev.lanternfish.expr.Volatility;
+import java.util.function.BiConsumer;
+import java.util.function.DoubleUnaryOperator;
+
 /** Rounding, roots, logarithms, trigonometry and bits. */
 final class MathFunctions {
   private MathFunctions() {}
@@ -42,68 +43,159 @@ final class MathFunctions {
   private static void declareIntegers(Library library) {
     for (String name : Arithmetic.INTEGER_TYPES) {
       SqlType type = TypeNames.resolve(name, List.of());
-      BiConsumer<String, Kernel> add = (declaration, kernel) -> library.addKernel(declaration.replace("T", name), kernel);
+      BiConsumer<String, Kernel> add =
+          (declaration, kernel) -> library.addKernel(declaration.replace("T", name), kernel);
       add.accept("abs(T) T", Loops.map(value -> Integers.check(Math.absExact(value), type)));
       add.accept("~(T) T", Loops.map(value -> ~value));
       add.accept("&(T, T) T", Loops.zip((a, b) -> a & b));
       add.accept("|(T, T) T", Loops.zip((a, b) -> a | b));
       add.accept("#(T, T) T", Loops.zip((a, b) -> a ^ b));
-      add.accept("<<(T, int4) T", Loops.zip((a, b) -> switch (type.kind()) {
-        case SMALLINT -> (short) ((int) a << (int) b);
-        case INTEGER -> (int) a << (int) b;
-        default -> a << b;
-      }));
-      add.accept(">>(T, int4) T", Loops.zip((a, b) -> type.kind() == Kind.BIGINT ? a >> b : (int) a >> (int) b));
+      add.accept(
+          "<<(T, int4) T",
+          Loops.zip(
+              (a, b) ->
+                  switch (type.kind()) {
+                    case SMALLINT -> (short) ((int) a << (int) b);
+                    case INTEGER -> (int) a << (int) b;
+                    default -> a << b;
+                  }));
+      add.accept(
+          ">>(T, int4) T",
+          Loops.zip((a, b) -> type.kind() == Kind.BIGINT ? a >> b : (int) a >> (int) b));
       if (type.kind() != Kind.SMALLINT) {
         add.accept("gcd(T, T) T", Loops.zip((a, b) -> Integers.check(gcd(a, b), type)));
-        add.accept("lcm(T, T) T", Loops.zip((a, b) -> a == 0 ? 0 : Integers.check(Math.absExact(Math.multiplyExact(a / gcd(a, b), b)), type)));
+        add.accept(
+            "lcm(T, T) T",
+            Loops.zip(
+                (a, b) ->
+                    a == 0
+                        ? 0
+                        : Integers.check(
+                            Math.absExact(Math.multiplyExact(a / gcd(a, b), b)), type)));
       }
     }
   }
 
   private static void declareNumerics(Library library) {
     library.add("abs(numeric) numeric", row -> row.numeric(0).abs()).neverFails();
-    library.add("sign(numeric) numeric", row -> BigDecimal.valueOf(row.numeric(0).signum())).neverFails();
-    Map.of("round(numeric, int4?)", RoundingMode.HALF_UP, "trunc(numeric, int4?)", RoundingMode.DOWN, "ceil(numeric)", RoundingMode.CEILING, "floor(numeric)", RoundingMode.FLOOR)
-        .forEach((call, mode) -> library.add(call + " numeric", row -> Decimals.round(row.numeric(0), row.count() > 1 ? row.integer(1) : 0, mode)).neverFails());
-    library.add("div(numeric, numeric) numeric", row -> row.numeric(0).divide(Decimals.nonZero(row.numeric(1)), 0, RoundingMode.DOWN));
+    library
+        .add("sign(numeric) numeric", row -> BigDecimal.valueOf(row.numeric(0).signum()))
+        .neverFails();
+    Map.of(
+            "round(numeric, int4?)",
+            RoundingMode.HALF_UP,
+            "trunc(numeric, int4?)",
+            RoundingMode.DOWN,
+            "ceil(numeric)",
+            RoundingMode.CEILING,
+            "floor(numeric)",
+            RoundingMode.FLOOR)
+        .forEach(
+            (call, mode) ->
+                library
+                    .add(
+                        call + " numeric",
+                        row ->
+                            Decimals.round(
+                                row.numeric(0), row.count() > 1 ? row.integer(1) : 0, mode))
+                    .neverFails());
+    library.add(
+        "div(numeric, numeric) numeric",
+        row -> row.numeric(0).divide(Decimals.nonZero(row.numeric(1)), 0, RoundingMode.DOWN));
     library.add("scale(numeric) int4", row -> row.numeric(0).scale());
-    library.add("min_scale(numeric) int4", row -> Math.max(0, row.numeric(0).stripTrailingZeros().scale()));
-    library.add("trim_scale(numeric) numeric", row -> Decimals.check(row.numeric(0).stripTrailingZeros()));
+    library.add(
+        "min_scale(numeric) int4", row -> Math.max(0, row.numeric(0).stripTrailingZeros().scale()));
+    library.add(
+        "trim_scale(numeric) numeric", row -> Decimals.check(row.numeric(0).stripTrailingZeros()));
     library.add("sqrt(numeric) numeric", row -> Transcendentals.sqrt(row.numeric(0)));
     library.add("exp(numeric) numeric", row -> Transcendentals.exp(row.numeric(0)));
     library.add("ln(numeric) numeric", row -> Transcendentals.ln(row.numeric(0)));
-    library.add("log10(numeric) numeric", row -> Transcendentals.log(BigDecimal.TEN, row.numeric(0)));
-    library.add("log(numeric, numeric) numeric", row -> Transcendentals.log(row.numeric(0), row.numeric(1)));
-    library.add("power(numeric, numeric) numeric", row -> Transcendentals.power(row.numeric(0), row.numeric(1)));
+    library.add(
+        "log10(numeric) numeric", row -> Transcendentals.log(BigDecimal.TEN, row.numeric(0)));
+    library.add(
+        "log(numeric, numeric) numeric",
+        row -> Transcendentals.log(row.numeric(0), row.numeric(1)));
+    library.add(
+        "power(numeric, numeric) numeric",
+        row -> Transcendentals.power(row.numeric(0), row.numeric(1)));
     library.add("factorial(int8) numeric", row -> factorial(row.whole(0)));
-    library.add("width_bucket(numeric, numeric, numeric, int4) int4", row -> bucket(row.numeric(0), row.numeric(1), row.numeric(2), row.integer(3)));
+    library.add(
+        "width_bucket(numeric, numeric, numeric, int4) int4",
+        row -> bucket(row.numeric(0), row.numeric(1), row.numeric(2), row.integer(3)));
   }
 
   private static void declareFloats(Library library) {
-    BiFunction<String, DoubleUnaryOperator, Overload> add = (name, function) -> library.addKernel(name + "(float8) float8", Loops.mapFloats(function));
     library.addKernel("abs(float4) float4", Loops.mapFloats(Math::abs)).neverFails();
-    Map.<String, DoubleUnaryOperator>of("abs", Math::abs, "ceil", Math::ceil, "floor", Math::floor, "round", Math::rint, "trunc", x -> x < 0 ? Math.ceil(x) : Math.floor(x),
-        "sign", x -> x > 0 ? 1 : x < 0 ? -1 : 0, "cbrt", Math::cbrt, "atan", Math::atan, "tanh", Math::tanh).forEach((name, function) -> add.apply(name, function).neverFails());
-    Map.<String, DoubleUnaryOperator>of("sin", Math::sin, "cos", Math::cos, "tan", Math::tan, "cot", x -> 1 / Math.tan(x), "asin", Math::asin, "acos", Math::acos, "sinh", Math::sinh, "cosh", Math::cosh)
-        .forEach((name, function) -> add.apply(name, x -> inDomain(x, function.applyAsDouble(x))));
-    add.apply("degrees", x -> Floats.check(x / (Math.PI / 180), Double.isInfinite(x), true));
-    add.apply("radians", x -> x * (Math.PI / 180));
-    add.apply("exp", x -> Floats.check(Math.exp(x), Double.isInfinite(x), Double.isInfinite(x)));
-    add.apply("ln", x -> Math.log(Transcendentals.checkLogarithm(x)));
-    add.apply("log10", x -> Math.log10(Transcendentals.checkLogarithm(x)));
+    Map.<String, DoubleUnaryOperator>of(
+            "abs",
+            Math::abs,
+            "ceil",
+            Math::ceil,
+            "floor",
+            Math::floor,
+            "round",
+            Math::rint,
+            "trunc",
+            x -> x < 0 ? Math.ceil(x) : Math.floor(x),
+            "sign",
+            x -> x > 0 ? 1 : x < 0 ? -1 : 0,
+            "cbrt",
+            Math::cbrt,
+            "atan",
+            Math::atan,
+            "tanh",
+            Math::tanh)
+        .forEach((name, function) -> addFloat(library, name, function).neverFails());
+    Map.<String, DoubleUnaryOperator>of(
+            "sin",
+            Math::sin,
+            "cos",
+            Math::cos,
+            "tan",
+            Math::tan,
+            "cot",
+            x -> 1 / Math.tan(x),
+            "asin",
+            Math::asin,
+            "acos",
+            Math::acos,
+            "sinh",
+            Math::sinh,
+            "cosh",
+            Math::cosh)
+        .forEach(
+            (name, function) ->
+                addFloat(library, name, x -> inDomain(x, function.applyAsDouble(x))));
+    addFloat(
+        library, "degrees", x -> Floats.check(x / (Math.PI / 180), Double.isInfinite(x), true));
+    addFloat(library, "radians", x -> x * (Math.PI / 180));
+    addFloat(
+        library, "exp", x -> Floats.check(Math.exp(x), Double.isInfinite(x), Double.isInfinite(x)));
+    addFloat(library, "ln", x -> Math.log(Transcendentals.checkLogarithm(x)));
+    addFloat(library, "log10", x -> Math.log10(Transcendentals.checkLogarithm(x)));
     library.alias("log", "log10");
-    add.apply("sqrt", x -> {
-      if (x < 0) {
-        throw Transcendentals.negativeRoot();
-      }
-      return Math.sqrt(x);
-    });
-    library.add("atan2(float8, float8) float8", row -> Math.atan2(row.real(0), row.real(1))).neverFails();
+    addFloat(
+        library,
+        "sqrt",
+        x -> {
+          if (x < 0) {
+            throw Transcendentals.negativeRoot();
+          }
+          return Math.sqrt(x);
+        });
+    library
+        .add("atan2(float8, float8) float8", row -> Math.atan2(row.real(0), row.real(1)))
+        .neverFails();
     library.add("power(float8, float8) float8", row -> power(row.real(0), row.real(1)));
     library.add("pi() float8", _ -> Math.PI).neverFails();
-    library.add("random() float8", _ -> ThreadLocalRandom.current().nextDouble()).neverFails().with(Volatility.VOLATILE);
-    library.add("width_bucket(float8, float8, float8, int4) int4", row -> bucket(finite(row.real(0)), finite(row.real(1)), finite(row.real(2)), row.integer(3)));
+    library
+        .add("random() float8", _ -> ThreadLocalRandom.current().nextDouble())
+        .neverFails()
+        .with(Volatility.VOLATILE);
+    library.add(
+        "width_bucket(float8, float8, float8, int4) int4",
+        row ->
+            bucket(finite(row.real(0)), finite(row.real(1)), finite(row.real(2)), row.integer(3)));
   }
 
   private static long gcd(long a, long b) {
@@ -114,7 +206,7 @@ final class MathFunctions {
     if (n < 0 || n > 32_177) {
       throw Errors.outOfRange(SqlType.NUMERIC);
     }
-    return new BigDecimal(com.google.common.math.BigIntegerMath.factorial((int) n));
+    return new BigDecimal(BigIntegerMath.factorial((int) n));
   }
 
   private static double inDomain(double input, double result) {
@@ -125,23 +217,41 @@ final class MathFunctions {
   }
 
   private static double power(double base, double exponent) {
-    Transcendentals.checkPower(base, exponent, Math.floor(exponent) == exponent || Double.isNaN(exponent));
+    Transcendentals.checkPower(
+        base, exponent, Math.floor(exponent) == exponent || Double.isNaN(exponent));
     boolean infinite = Double.isInfinite(base) || Double.isInfinite(exponent);
-    return base == 1 || (base == -1 && infinite) ? 1 : Floats.check(Math.pow(base, exponent), infinite, infinite || base == 0);
+    return base == 1 || (base == -1 && infinite)
+        ? 1
+        : Floats.check(Math.pow(base, exponent), infinite, infinite || base == 0);
   }
 
   private static BigDecimal finite(double value) {
     if (!Double.isFinite(value)) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "operand and bounds must be finite");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "operand and bounds must be finite");
     }
     return BigDecimal.valueOf(value);
   }
 
   private static int bucket(BigDecimal value, BigDecimal first, BigDecimal last, int count) {
     if (count <= 0 || first.compareTo(last) == 0) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, count <= 0 ? "count must be greater than zero" : "lower bound cannot equal upper bound");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+          count <= 0 ? "count must be greater than zero" : "lower bound cannot equal upper bound");
     }
     BigDecimal buckets = BigDecimal.valueOf(count);
-    return Math.addExact(1, value.subtract(first).multiply(buckets).divide(last.subtract(first), 0, RoundingMode.FLOOR).max(BigDecimal.ONE.negate()).min(buckets).intValueExact());
+    return Math.addExact(
+        1,
+        value
+            .subtract(first)
+            .multiply(buckets)
+            .divide(last.subtract(first), 0, RoundingMode.FLOOR)
+            .max(BigDecimal.ONE.negate())
+            .min(buckets)
+            .intValueExact());
+  }
+
+  private static Overload addFloat(Library library, String name, DoubleUnaryOperator function) {
+    return library.addKernel(name + "(float8) float8", Loops.mapFloats(function));
   }
 }

@@ -1,48 +1,72 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.expr.value.Errors;
-import dev.lanternfish.expr.function.Library;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import dev.lanternfish.expr.function.Row;
-import java.util.Set;
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Quoting for SQL text, and format. */
 public final class Quoting {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
-  private static final Pattern SPECIFIER = Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-)?(\\d{1,9})?(.?))", Pattern.DOTALL);
+  private static final Pattern SPECIFIER =
+      Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-)?(\\d{1,9})?(.?))", Pattern.DOTALL);
 
   /** The words that cannot stand as a name in every place. */
-  private static final Set<String> KEYWORDS = Set.copyOf(Splitter.on(' ').splitToList(
-      "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char character check coalesce"
-      + " collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp"
-      + " current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full grant greatest"
-      + " group grouping having ilike in initially inner inout int integer intersect interval into is isnull join lateral leading least left like limit localtime"
-      + " localtimestamp national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position"
-      + " precision primary real references returning right row select session_user setof similar smallint some substring symmetric table tablesample then time"
-      + " timestamp to trailing treat trim true union unique user using values varchar variadic verbose when where window with"));
+  private static final Set<String> KEYWORDS =
+      Set.copyOf(
+          Splitter.on(' ')
+              .splitToList(
+                  "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char character check coalesce"
+                      + " collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp"
+                      + " current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full grant greatest"
+                      + " group grouping having ilike in initially inner inout int integer intersect interval into is isnull join lateral leading least left like limit localtime"
+                      + " localtimestamp national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position"
+                      + " precision primary real references returning right row select session_user setof similar smallint some substring symmetric table tablesample then time"
+                      + " timestamp to trailing treat trim true union unique user using values varchar variadic verbose when where window with"));
 
   private Quoting() {}
 
   static void declare(Library library) {
     library.add("quote_ident(text) text", row -> identifier(row.text(0))).neverFails();
-    library.add("quote_literal(any) text", row -> literal(CastKernels.toText(row.value(0), row.type(0), row.zone()))).neverFails();
-    library.add("quote_nullable(any) text", row -> literal(row.nullable(0) == null ? null : CastKernels.toText(row.value(0), row.type(0), row.zone()))).seesNulls().neverFails();
-    library.add("format(text, any?...) text", row -> row.nullable(0) == null ? null : format(row)).seesNulls();
+    library
+        .add(
+            "quote_literal(any) text",
+            row -> literal(CastKernels.toText(row.value(0), row.type(0), row.zone())))
+        .neverFails();
+    library
+        .add(
+            "quote_nullable(any) text",
+            row ->
+                literal(
+                    row.nullable(0) == null
+                        ? null
+                        : CastKernels.toText(row.value(0), row.type(0), row.zone())))
+        .seesNulls()
+        .neverFails();
+    library
+        .add("format(text, any?...) text", row -> row.nullable(0) == null ? null : format(row))
+        .seesNulls();
   }
 
   public static String identifier(String name) {
-    return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name) ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   private static String literal(@Nullable String text) {
-    return text == null ? "NULL" : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+    return text == null
+        ? "NULL"
+        : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
   private static String format(Row row) {
@@ -54,7 +78,10 @@ public final class Quoting {
       if (specifier.group(4) != null) {
         index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
         piece = render(row, index, specifier.group(4));
-        int width = specifier.group(3) == null ? 0 : Texts.checkLength(Integer.parseInt(specifier.group(3)));
+        int width =
+            specifier.group(3) == null
+                ? 0
+                : Texts.checkLength(Integer.parseInt(specifier.group(3)));
         String padding = " ".repeat(Math.max(0, width - Texts.length(piece)));
         piece = specifier.group(2) == null ? padding + piece : piece + padding;
       }
@@ -68,13 +95,18 @@ public final class Quoting {
     if (index < 1 || index >= row.count()) {
       throw Errors.invalidParameter("too few arguments for format()");
     }
-    String text = row.nullable(index) == null ? null : TextFormat.format(row.type(index), row.value(index), row.zone());
+    String text =
+        row.nullable(index) == null
+            ? null
+            : TextFormat.format(row.type(index), row.value(index), row.zone());
     return switch (style) {
       case "s" -> Objects.requireNonNullElse(text, "");
       case "L" -> literal(text);
       case "I" -> {
         if (text == null) {
-          throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+          throw new SqlException(
+              SqlState.NULL_VALUE_NOT_ALLOWED,
+              "null values cannot be formatted as an SQL identifier");
         }
         yield identifier(text);
       }

@@ -1,21 +1,22 @@
 package dev.lanternfish.expr.library;
 
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
-import java.util.Collections;
-import dev.lanternfish.expr.value.Errors;
-import java.util.Iterator;
 import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.regex.Regex;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.Texts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.lanternfish.expr.regex.Regex;
-import dev.lanternfish.expr.function.Row;
 import java.util.stream.Stream;
-import dev.lanternfish.expr.value.Texts;
+import org.jspecify.annotations.Nullable;
+
 /** Matching, extracting, replacing and splitting with regular expressions, and SIMILAR TO. */
 final class RegexFunctions {
   private static final Pattern REFERENCE = Pattern.compile("\\\\([1-9&\\\\])");
@@ -24,23 +25,54 @@ final class RegexFunctions {
 
   static void declare(Library library) {
     for (String operator : List.of("~", "!~", "~*", "!~*")) {
-      BiPredicate<Object, Object> test = (text, pattern) -> Regex.of((String) pattern, operator.endsWith("*") ? "i" : "").isFoundIn((String) text) != operator.startsWith("!");
+      BiPredicate<Object, Object> test =
+          (text, pattern) ->
+              Regex.of((String) pattern, operator.endsWith("*") ? "i" : "").isFoundIn((String) text)
+                  != operator.startsWith("!");
       for (String type : List.of("text", "bpchar")) {
-        library.add(operator + "(" + type + ", text) bool", row -> test.test(Texts.padded(row.text(0), row.type(0)), row.text(1)));
+        library.add(
+            operator + "(" + type + ", text) bool",
+            row -> test.test(Texts.padded(row.text(0), row.type(0)), row.text(1)));
       }
       Quantifiers.declare(library, operator, "text, text[]", _ -> test);
     }
     library.add("regexp_like(text, text, text?) bool", row -> once(row, 2).isFoundIn(row.text(0)));
-    library.add("substring(text, text) text", row -> Regex.of(row.text(1), "").matches(row.text(0), 0).findFirst().map(match -> caught(row.text(0), match).getFirst()).orElse(null));
-    library.add("regexp_match(text, text, text?) text[]", row -> once(row, 2).matches(row.text(0), 0).findFirst().map(match -> caught(row.text(0), match)).orElse(null));
-    library.addSet("regexp_matches(text, text, text?) text[]", row -> wanted(row, row.text(2, "")).map(match -> caught(row.text(0), match)));
+    library.add(
+        "substring(text, text) text",
+        row ->
+            Regex.of(row.text(1), "")
+                .matches(row.text(0), 0)
+                .findFirst()
+                .map(match -> caught(row.text(0), match).getFirst())
+                .orElse(null));
+    library.add(
+        "regexp_match(text, text, text?) text[]",
+        row ->
+            once(row, 2)
+                .matches(row.text(0), 0)
+                .findFirst()
+                .map(match -> caught(row.text(0), match))
+                .orElse(null));
+    library.addSet(
+        "regexp_matches(text, text, text?) text[]",
+        row -> wanted(row, row.text(2, "")).map(match -> caught(row.text(0), match)));
     library.add("regexp_replace(text, text, text, text?) text", RegexFunctions::replace);
     library.add("regexp_split_to_array(text, text, text?) text[]", RegexFunctions::split);
     library.addSet("regexp_split_to_table(text, text, text?) text", row -> split(row).stream());
     library.add("regexp_count(text, text, int4?, text?) int4", row -> fromStart(row, 3).count());
-    library.add("regexp_substr(text, text, int4?, int4?, text?) text", row -> nth(row, 4).map(match -> row.text(0).substring(match.start(), match.end())).orElse(null));
-    library.add("regexp_instr(text, text, int4?, int4?) int4", row -> nth(row, 4).map(match -> row.text(0).codePointCount(0, match.start()) + 1).orElse(0));
-    library.add("similar_to_escape(text, text?) text", row -> fromSimilar(Like.withBackslash(row.text(0), row.text(1, "\\"))));
+    library.add(
+        "regexp_substr(text, text, int4?, int4?, text?) text",
+        row ->
+            nth(row, 4)
+                .map(match -> row.text(0).substring(match.start(), match.end()))
+                .orElse(null));
+    library.add(
+        "regexp_instr(text, text, int4?, int4?) int4",
+        row ->
+            nth(row, 4).map(match -> row.text(0).codePointCount(0, match.start()) + 1).orElse(0));
+    library.add(
+        "similar_to_escape(text, text?) text",
+        row -> fromSimilar(Like.withBackslash(row.text(0), row.text(1, "\\"))));
   }
 
   private static Regex once(Row row, int flagsIndex) {
@@ -52,13 +84,17 @@ final class RegexFunctions {
   }
 
   private static Stream<Regex.Match> wanted(Row row, String flags) {
-    return Regex.of(row.text(1), flags).matches(row.text(0), 0).limit(flags.contains("g") ? Long.MAX_VALUE : 1);
+    return Regex.of(row.text(1), flags)
+        .matches(row.text(0), 0)
+        .limit(flags.contains("g") ? Long.MAX_VALUE : 1);
   }
 
   private static Stream<Regex.Match> fromStart(Row row, int flagsIndex) {
     long skipped = positive(row, 2) - 1;
     String text = row.text(0);
-    return skipped > Texts.length(text) ? Stream.empty() : once(row, flagsIndex).matches(text, text.offsetByCodePoints(0, (int) skipped));
+    return skipped > Texts.length(text)
+        ? Stream.empty()
+        : once(row, flagsIndex).matches(text, text.offsetByCodePoints(0, (int) skipped));
   }
 
   private static Optional<Regex.Match> nth(Row row, int flagsIndex) {
@@ -75,16 +111,26 @@ final class RegexFunctions {
 
   /** The groups, or the whole match if there are none. */
   private static List<@Nullable String> caught(String text, Regex.Match match) {
-    return match.groups().isEmpty() ? Collections.singletonList(text.substring(match.start(), match.end())) : match.groups();
+    return match.groups().isEmpty()
+        ? Collections.singletonList(text.substring(match.start(), match.end()))
+        : match.groups();
   }
 
   private static String replace(Row row) {
     String text = row.text(0);
     StringBuilder out = new StringBuilder();
     int copied = 0;
-    for (Iterator<Regex.Match> matches = wanted(row, row.text(3, "")).iterator(); matches.hasNext(); ) {
+    for (Iterator<Regex.Match> matches = wanted(row, row.text(3, "")).iterator();
+        matches.hasNext(); ) {
       Regex.Match match = matches.next();
-      out.append(text, copied, match.start()).append(REFERENCE.matcher(row.text(2)).replaceAll(reference -> Matcher.quoteReplacement(referent(text, match, reference.group(1).charAt(0)))));
+      out.append(text, copied, match.start())
+          .append(
+              REFERENCE
+                  .matcher(row.text(2))
+                  .replaceAll(
+                      reference ->
+                          Matcher.quoteReplacement(
+                              referent(text, match, reference.group(1).charAt(0)))));
       copied = match.end();
       Texts.checkLength(out.length());
     }
@@ -95,7 +141,10 @@ final class RegexFunctions {
     return switch (name) {
       case '\\' -> "\\";
       case '&' -> text.substring(match.start(), match.end());
-      default -> name - '1' < match.groups().size() ? Objects.requireNonNullElse(match.groups().get(name - '1'), "") : "";
+      default ->
+          name - '1' < match.groups().size()
+              ? Objects.requireNonNullElse(match.groups().get(name - '1'), "")
+              : "";
     };
   }
 
@@ -125,13 +174,14 @@ final class RegexFunctions {
         inBracket = c != ']';
         out.append(c);
       } else {
-        out.append(switch (c) {
-          case '%' -> ".*";
-          case '_' -> ".";
-          case '(' -> "(?:";
-          case '.', '^', '$', '\\' -> "\\" + c;
-          default -> c;
-        });
+        out.append(
+            switch (c) {
+              case '%' -> ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '.', '^', '$', '\\' -> "\\" + c;
+              default -> c;
+            });
       }
     }
     return out.append(")$").toString();

@@ -1,23 +1,24 @@
 package dev.lanternfish.expr.library;
 
-import java.util.stream.Collectors;
-import dev.lanternfish.expr.value.Errors;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import dev.lanternfish.expr.function.Kernel;
-import dev.lanternfish.expr.function.Library;
-import java.util.List;
-import dev.lanternfish.expr.function.Row;
-import io.airlift.slice.Slice;
-import io.airlift.slice.SliceUtf8;
-import io.airlift.slice.Slices;
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
-import com.google.common.base.Utf8;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.airlift.slice.Slices;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Functions on text, which count in code points. */
 final class StringFunctions {
   private StringFunctions() {}
@@ -25,28 +26,68 @@ final class StringFunctions {
   static void declare(Library library) {
     declareOnBytes(library);
     for (String operands : List.of("text, text", "text, scalar", "scalar, text")) {
-      library.add("||(" + operands + ") text", row -> checked(asText(row, 0) + asText(row, 1))).neverFails();
+      library
+          .add("||(" + operands + ") text", row -> checked(asText(row, 0) + asText(row, 1)))
+          .neverFails();
     }
     library.add("concat(any...) text", row -> join(row, 0, "")).seesNulls().neverFails();
-    library.add("concat_ws(text, any...) text", row -> row.nullable(0) == null ? null : join(row, 1, row.text(0))).seesNulls().neverFails();
+    library
+        .add(
+            "concat_ws(text, any...) text",
+            row -> row.nullable(0) == null ? null : join(row, 1, row.text(0)))
+        .seesNulls()
+        .neverFails();
     library.add("initcap(text) text", row -> capitalize(row.text(0))).neverFails();
-    library.add("left(text, int4) text", row -> Texts.range(row.text(0), 0, row.whole(1) < 0 ? Texts.length(row.text(0)) + row.whole(1) : row.whole(1))).neverFails();
-    library.add("right(text, int4) text", row -> Texts.range(row.text(0), row.whole(1) < 0 ? -row.whole(1) : Texts.length(row.text(0)) - row.whole(1), Long.MAX_VALUE)).neverFails();
+    library
+        .add(
+            "left(text, int4) text",
+            row ->
+                Texts.range(
+                    row.text(0),
+                    0,
+                    row.whole(1) < 0 ? Texts.length(row.text(0)) + row.whole(1) : row.whole(1)))
+        .neverFails();
+    library
+        .add(
+            "right(text, int4) text",
+            row ->
+                Texts.range(
+                    row.text(0),
+                    row.whole(1) < 0 ? -row.whole(1) : Texts.length(row.text(0)) - row.whole(1),
+                    Long.MAX_VALUE))
+        .neverFails();
     library.add("strpos(text, text) int4", row -> position(row.text(0), row.text(1))).neverFails();
     library.alias("position", "strpos");
-    library.add("starts_with(text, text) bool", row -> row.text(0).startsWith(row.text(1))).neverFails();
+    library
+        .add("starts_with(text, text) bool", row -> row.text(0).startsWith(row.text(1)))
+        .neverFails();
     library.alias("^@", "starts_with");
     library.add("btrim(text, text?) text", row -> trim(row, true, true)).neverFails();
     library.add("ltrim(text, text?) text", row -> trim(row, true, false)).neverFails();
     library.add("rtrim(text, text?) text", row -> trim(row, false, true)).neverFails();
-    library.add("lpad(text, int4, text?) text", row -> padding(row) + Texts.range(row.text(0), 0, row.whole(1)));
-    library.add("rpad(text, int4, text?) text", row -> Texts.range(row.text(0), 0, row.whole(1)) + padding(row));
+    library.add(
+        "lpad(text, int4, text?) text",
+        row -> padding(row) + Texts.range(row.text(0), 0, row.whole(1)));
+    library.add(
+        "rpad(text, int4, text?) text",
+        row -> Texts.range(row.text(0), 0, row.whole(1)) + padding(row));
     library.add("repeat(text, int4) text", row -> repeat(row.text(0), row.whole(1)));
-    library.add("replace(text, text, text) text", row -> replace(row.text(0), row.text(1), row.text(2))).neverFails();
-    library.add("translate(text, text, text) text", row -> translate(row.text(0), row.text(1), row.text(2))).neverFails();
-    library.add("split_part(text, text, int4) text", row -> splitPart(row.text(0), row.text(1), row.integer(2)));
+    library
+        .add(
+            "replace(text, text, text) text", row -> replace(row.text(0), row.text(1), row.text(2)))
+        .neverFails();
+    library
+        .add(
+            "translate(text, text, text) text",
+            row -> translate(row.text(0), row.text(1), row.text(2)))
+        .neverFails();
+    library.add(
+        "split_part(text, text, int4) text",
+        row -> splitPart(row.text(0), row.text(1), row.integer(2)));
     library.add("overlay(text, text, int4, int4?) text", StringFunctions::overlay);
-    library.add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0)).neverFails();
+    library
+        .add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0))
+        .neverFails();
     library.add("chr(int4) text", row -> character(row.integer(0)));
     library.add("to_hex(int4) text", row -> Integer.toHexString(row.integer(0))).neverFails();
     library.add("to_hex(int8) text", row -> Long.toHexString(row.whole(0))).neverFails();
@@ -54,15 +95,35 @@ final class StringFunctions {
 
   /** The functions that scans use most, which never decode their text. */
   private static void declareOnBytes(Library library) {
-    library.addKernel("char_length(text) int4", Loops.measure(SliceUtf8::countCodePoints)).neverFails();
+    library
+        .addKernel("char_length(text) int4", Loops.measure(SliceUtf8::countCodePoints))
+        .neverFails();
     library.alias("character_length", "char_length");
     library.alias("length", "char_length");
     library.addKernel("octet_length(text) int4", Loops.measure(Slice::length)).neverFails();
-    library.add("octet_length(bpchar) int4", row -> Utf8.encodedLength(Texts.padded(row.text(0), row.type(0)))).neverFails();
-    library.addKernel("bit_length(text) int4", Loops.measure(text -> (long) text.length() * Byte.SIZE)).neverFails();
-    library.addKernel("lower(text) text", batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toLowerCase(text))).neverFails();
-    library.addKernel("upper(text) text", batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toUpperCase(text))).neverFails();
-    library.addKernel("reverse(text) text", batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.reverse(text))).neverFails();
+    library
+        .add(
+            "octet_length(bpchar) int4",
+            row -> Utf8.encodedLength(Texts.padded(row.text(0), row.type(0))))
+        .neverFails();
+    library
+        .addKernel("bit_length(text) int4", Loops.measure(text -> (long) text.length() * Byte.SIZE))
+        .neverFails();
+    library
+        .addKernel(
+            "lower(text) text",
+            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toLowerCase(text)))
+        .neverFails();
+    library
+        .addKernel(
+            "upper(text) text",
+            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toUpperCase(text)))
+        .neverFails();
+    library
+        .addKernel(
+            "reverse(text) text",
+            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.reverse(text)))
+        .neverFails();
     library.addKernel("substr(text, int4, int4?) text", StringFunctions::substring);
     library.alias("substring", "substr");
   }
@@ -70,16 +131,24 @@ final class StringFunctions {
   private static Vector substring(Kernel.Batch batch) {
     long[] starts = batch.argument(1).longs();
     long[] lengths = batch.arguments().size() > 2 ? batch.argument(2).longs() : null;
-    return Loops.mapBytes(batch, (text, row) -> {
-      long first = Math.max(0, starts[row] - 1);
-      int from = offset(text, 0, first);
-      int to = lengths == null ? text.length() : offset(text, from, starts[row] - 1 + checkLength(lengths[row]) - first);
-      return text.slice(from, to - from);
-    });
+    return Loops.mapBytes(
+        batch,
+        (text, row) -> {
+          long first = Math.max(0, starts[row] - 1);
+          int from = offset(text, 0, first);
+          int to =
+              lengths == null
+                  ? text.length()
+                  : offset(text, from, starts[row] - 1 + checkLength(lengths[row]) - first);
+          return text.slice(from, to - from);
+        });
   }
 
   private static int offset(Slice text, int from, long codePoints) {
-    int found = codePoints <= 0 ? from : SliceUtf8.offsetOfCodePoint(text, from, (int) Math.min(codePoints, text.length()));
+    int found =
+        codePoints <= 0
+            ? from
+            : SliceUtf8.offsetOfCodePoint(text, from, (int) Math.min(codePoints, text.length()));
     return found < 0 ? text.length() : found;
   }
 
@@ -100,8 +169,11 @@ final class StringFunctions {
   }
 
   private static String join(Row row, int first, String separator) {
-    return checked(IntStream.range(first, row.count()).filter(i -> row.nullable(i) != null)
-        .mapToObj(i -> TextFormat.format(row.type(i), row.value(i), row.zone())).collect(Collectors.joining(separator)));
+    return checked(
+        IntStream.range(first, row.count())
+            .filter(i -> row.nullable(i) != null)
+            .mapToObj(i -> TextFormat.format(row.type(i), row.value(i), row.zone()))
+            .collect(Collectors.joining(separator)));
   }
 
   private static String capitalize(String text) {
@@ -129,7 +201,9 @@ final class StringFunctions {
   private static String padding(Row row) {
     String fill = row.text(2, " ");
     long missing = row.whole(1) - Texts.length(row.text(0));
-    return fill.isEmpty() ? "" : Texts.range(repeat(fill, Math.ceilDiv(missing, Texts.length(fill))), 0, missing);
+    return fill.isEmpty()
+        ? ""
+        : Texts.range(repeat(fill, Math.ceilDiv(missing, Texts.length(fill))), 0, missing);
   }
 
   private static String repeat(String text, long times) {
@@ -142,7 +216,10 @@ final class StringFunctions {
       return text;
     }
     if ((long) text.length() * replacement.length() > Texts.MAX_LENGTH) {
-      Texts.checkLength(text.length() + (Splitter.on(sought).splitToStream(text).count() - 1) * (replacement.length() - sought.length()));
+      Texts.checkLength(
+          text.length()
+              + (Splitter.on(sought).splitToStream(text).count() - 1)
+                  * (replacement.length() - sought.length()));
     }
     return text.replace(sought, replacement);
   }
@@ -151,12 +228,14 @@ final class StringFunctions {
     int[] sources = from.codePoints().toArray();
     int[] targets = to.codePoints().toArray();
     StringBuilder out = new StringBuilder(text.length());
-    text.codePoints().forEach(c -> {
-      int index = Ints.indexOf(sources, c);
-      if (index < targets.length) {
-        out.appendCodePoint(index < 0 ? c : targets[index]);
-      }
-    });
+    text.codePoints()
+        .forEach(
+            c -> {
+              int index = Ints.indexOf(sources, c);
+              if (index < targets.length) {
+                out.appendCodePoint(index < 0 ? c : targets[index]);
+              }
+            });
     return out.toString();
   }
 
@@ -164,7 +243,8 @@ final class StringFunctions {
     if (place == 0) {
       throw Errors.invalidParameter("field position must not be zero");
     }
-    List<String> fields = delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+    List<String> fields =
+        delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
     int index = place > 0 ? place - 1 : fields.size() + place;
     return index >= 0 && index < fields.size() ? fields.get(index) : "";
   }
@@ -172,15 +252,20 @@ final class StringFunctions {
   private static String overlay(Row row) {
     long start = checkLength(row.whole(2) - 1);
     long replaced = row.count() > 3 ? row.whole(3) : Texts.length(row.text(1));
-    return Texts.range(row.text(0), 0, start) + row.text(1) + Texts.range(row.text(0), start + replaced, Long.MAX_VALUE);
+    return Texts.range(row.text(0), 0, start)
+        + row.text(1)
+        + Texts.range(row.text(0), start + replaced, Long.MAX_VALUE);
   }
 
   private static String character(int code) {
     if (code < 0) {
       throw Errors.invalidParameter("character number must be positive");
     }
-    if (code == 0 || !Character.isValidCodePoint(code) || Character.getType(code) == Character.SURROGATE) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character is not valid in text");
+    if (code == 0
+        || !Character.isValidCodePoint(code)
+        || Character.getType(code) == Character.SURROGATE) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character is not valid in text");
     }
     return Character.toString(code);
   }

@@ -1,25 +1,40 @@
 package dev.lanternfish.expr.regex;
 
-import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** Rewrites a PostgreSQL pattern in RE2's syntax, and refuses what would need backtracking. */
 final class RegexSyntax {
   /** Counted repeats are expanded, so nested ones multiply the size of the program. */
   private static final long MAX_PROGRAM = 20_000;
+
   private static final int MAX_DEPTH = 100;
   private static final int MAX_COUNT = 255;
   private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,9})(?:,(\\d{0,9}))?}");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
-  private static final Pattern CODE = Pattern.compile("u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|x(\\p{XDigit}+)");
+  private static final Pattern CODE =
+      Pattern.compile("u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|x(\\p{XDigit}+)");
 
   /** RE2's classes hold only ASCII. */
-  private static final Map<String, String> CLASSES = Map.of("alpha", "\\pL", "alnum", "\\pL\\p{Nd}", "word", "\\pL\\p{Nd}_", "upper", "\\p{Lu}", "lower", "\\p{Ll}");
+  private static final Map<String, String> CLASSES =
+      Map.of(
+          "alpha",
+          "\\pL",
+          "alnum",
+          "\\pL\\p{Nd}",
+          "word",
+          "\\pL\\p{Nd}_",
+          "upper",
+          "\\p{Lu}",
+          "lower",
+          "\\p{Ll}");
 
   private final String source;
   private final boolean linewise;
@@ -46,7 +61,8 @@ final class RegexSyntax {
   }
 
   static SqlException invalid(String reason) {
-    return new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
+    return new SqlException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }
 
   /** Reads up to a closing parenthesis or the end, and returns about the size of the program. */
@@ -56,7 +72,11 @@ final class RegexSyntax {
     while (position < source.length() && source.charAt(position) != ')') {
       Matcher bound = at(BOUND);
       if (bound != null) {
-        int count = Integer.parseInt(bound.group(2) == null || bound.group(2).isEmpty() ? bound.group(1) : bound.group(2));
+        int count =
+            Integer.parseInt(
+                bound.group(2) == null || bound.group(2).isEmpty()
+                    ? bound.group(1)
+                    : bound.group(2));
         if (count > MAX_COUNT) {
           throw invalid("invalid repetition count(s)");
         }
@@ -80,7 +100,8 @@ final class RegexSyntax {
       case '\\' -> readEscape(false);
       case '[' -> readBracket();
       case '(' -> {
-        if (Stream.of("?=", "?!", "?<=", "?<!").anyMatch(look -> source.startsWith(look, position))) {
+        if (Stream.of("?=", "?!", "?<=", "?<!")
+            .anyMatch(look -> source.startsWith(look, position))) {
           throw SqlException.unsupported("lookahead or lookbehind in a regular expression");
         }
         out.append(c);
@@ -113,10 +134,13 @@ final class RegexSyntax {
         out.append(CLASSES.getOrDefault(named.group(1), named.group()));
       } else if (c == '\\') {
         readEscape(true);
-      } else if (c == '[' && Stream.of(".", "=", ":<", ":>").anyMatch(mark -> source.startsWith(mark, position))) {
+      } else if (c == '['
+          && Stream.of(".", "=", ":<", ":>").anyMatch(mark -> source.startsWith(mark, position))) {
         throw SqlException.unsupported("a collating element in a regular expression");
       } else {
-        out.append(c == '[' || c == ']' || (c == '-' && source.startsWith("]", position)) ? "\\" : "").append(c);
+        out.append(
+                c == '[' || c == ']' || (c == '-' && source.startsWith("]", position)) ? "\\" : "")
+            .append(c);
       }
     }
     position++;
@@ -134,31 +158,44 @@ final class RegexSyntax {
     }
     char c = source.charAt(position++);
     String word = requireNonNull(CLASSES.get("word"));
-    out.append(switch (c) {
-      case 'w' -> inBracket ? word : "[" + word + "]";
-      case 'W' -> inBracket ? "\\W" : "[^" + word + "]";
-      case 'y' -> "\\b";
-      case 'Y' -> "\\B";
-      case 'm' -> wordEdge(position < source.length() && (isWord(source.charAt(position)) || source.startsWith("\\w", position) || source.startsWith("(", position)));
-      case 'M' -> wordEdge(position > 2 && (isWord(source.charAt(position - 3)) || source.startsWith("\\w+", position - 5) || source.charAt(position - 3) == ')'));
-      case 'Z' -> "\\z";
-      case 'b' -> "\\x08";
-      case 'B' -> "\\\\";
-      case 'e' -> "\\x1B";
-      case 'A', 'a', 'd', 'D', 'f', 'n', 'r', 's', 'S', 't', 'v' -> "\\" + c;
-      default -> {
-        if (Character.isDigit(c)) {
-          throw SqlException.unsupported("a back reference in a regular expression");
-        }
-        if (Character.isLetter(c)) {
-          throw invalid("invalid escape \\ sequence");
-        }
-        yield c < 0x80 ? "\\" + c : Character.toString(c);
-      }
-    });
+    out.append(
+        switch (c) {
+          case 'w' -> inBracket ? word : "[" + word + "]";
+          case 'W' -> inBracket ? "\\W" : "[^" + word + "]";
+          case 'y' -> "\\b";
+          case 'Y' -> "\\B";
+          case 'm' ->
+              wordEdge(
+                  position < source.length()
+                      && (isWord(source.charAt(position))
+                          || source.startsWith("\\w", position)
+                          || source.startsWith("(", position)));
+          case 'M' ->
+              wordEdge(
+                  position > 2
+                      && (isWord(source.charAt(position - 3))
+                          || source.startsWith("\\w+", position - 5)
+                          || source.charAt(position - 3) == ')'));
+          case 'Z' -> "\\z";
+          case 'b' -> "\\x08";
+          case 'B' -> "\\\\";
+          case 'e' -> "\\x1B";
+          case 'A', 'a', 'd', 'D', 'f', 'n', 'r', 's', 'S', 't', 'v' -> "\\" + c;
+          default -> {
+            if (Character.isDigit(c)) {
+              throw SqlException.unsupported("a back reference in a regular expression");
+            }
+            if (Character.isLetter(c)) {
+              throw invalid("invalid escape \\ sequence");
+            }
+            yield c < 0x80 ? "\\" + c : Character.toString(c);
+          }
+        });
   }
 
-  /** RE2 knows only a boundary, which is a word's start or end if the word is spelt out beside it. */
+  /**
+   * RE2 knows only a boundary, which is a word's start or end if the word is spelt out beside it.
+   */
   private static String wordEdge(boolean besideWord) {
     if (!besideWord) {
       throw SqlException.unsupported("\\m or \\M that is not beside a word");

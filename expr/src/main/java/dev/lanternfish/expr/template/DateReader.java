@@ -1,22 +1,24 @@
 package dev.lanternfish.expr.template;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.time.temporal.ChronoField;
-import java.time.DayOfWeek;
-import java.util.List;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.Month;
-import java.util.Set;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.value.Times;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
 /** to_date and to_timestamp. */
 public final class DateReader {
-  private static final Set<String> WORDS = Set.of("", "MONTH", "MON", "DAY", "DY", "AM", "PM", "A.M.", "P.M.");
+  private static final Set<String> WORDS =
+      Set.of("", "MONTH", "MON", "DAY", "DY", "AM", "PM", "A.M.", "P.M.");
 
   private final String text;
   private int position;
@@ -42,18 +44,26 @@ public final class DateReader {
   }
 
   public long date() {
-    return Times.checkDate((dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day)).toEpochDay());
+    return Times.checkDate(
+        (dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day))
+            .toEpochDay());
   }
 
   public long instant(ZoneId sessionZone) {
     if (twelveHours && (hour < 1 || hour > 12)) {
       throw invalid("the hour is invalid for the 12-hour clock");
     }
-    long time = LocalTime.of(twelveHours ? hour % 12 + (afternoon ? 12 : 0) : hour, minute, second).getLong(ChronoField.MICRO_OF_DAY);
-    return Times.toInstant(Times.startOfDay(date()) + time + micros, offsetSign == 0 ? sessionZone : ZoneOffset.ofTotalSeconds(offsetSign * offsetMinutes * 60));
+    long time =
+        LocalTime.of(twelveHours ? hour % 12 + (afternoon ? 12 : 0) : hour, minute, second)
+            .getLong(ChronoField.MICRO_OF_DAY);
+    return Times.toInstant(
+        Times.startOfDay(date()) + time + micros,
+        offsetSign == 0 ? sessionZone : ZoneOffset.ofTotalSeconds(offsetSign * offsetMinutes * 60));
   }
 
-  /** @param packed whether another number follows at once, so that this one must have its full width */
+  /**
+   * @param packed whether another number follows at once, so that this one must have its full width
+   */
   private void read(DateTemplate.Token token, boolean packed) {
     String name = token.name();
     switch (name) {
@@ -64,8 +74,22 @@ public final class DateReader {
         year += year < 70 ? 2000 : year < 100 ? 1900 : 0;
       }
       case "MM" -> month = Math.max(1, number(name, packed, 2));
-      case "MONTH", "MON" -> month = 1 + choose(name, Arrays.stream(Month.values()).map(each -> name.length() == 3 ? each.name().substring(0, 3) : each.name()).toList());
-      case "DAY", "DY" -> choose(name, Arrays.stream(DayOfWeek.values()).map(each -> name.length() == 2 ? each.name().substring(0, 3) : each.name()).toList());
+      case "MONTH", "MON" ->
+          month =
+              1
+                  + choose(
+                      name,
+                      Arrays.stream(Month.values())
+                          .map(
+                              each ->
+                                  name.length() == 3 ? each.name().substring(0, 3) : each.name())
+                          .toList());
+      case "DAY", "DY" ->
+          choose(
+              name,
+              Arrays.stream(DayOfWeek.values())
+                  .map(each -> name.length() == 2 ? each.name().substring(0, 3) : each.name())
+                  .toList());
       case "DD" -> day = Math.max(1, number(name, packed, 2));
       case "DDD" -> dayOfYear = number(name, packed, 3);
       case "HH24", "HH12", "HH" -> {
@@ -94,10 +118,14 @@ public final class DateReader {
     position += token.ordinal().length();
   }
 
-  /** A separator in the template stands for one in the text, or for none. Other text stands for any character. */
+  /**
+   * A separator in the template stands for one in the text, or for none. Other text stands for any
+   * character.
+   */
   private void skipLiteral(String literal) {
     for (int i = 0; i < literal.length() && position < text.length(); i++) {
-      if (Character.isLetterOrDigit(literal.charAt(i)) || !Character.isLetterOrDigit(text.charAt(position))) {
+      if (Character.isLetterOrDigit(literal.charAt(i))
+          || !Character.isLetterOrDigit(text.charAt(position))) {
         position++;
       }
     }

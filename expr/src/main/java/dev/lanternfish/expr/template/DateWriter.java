@@ -1,29 +1,32 @@
 package dev.lanternfish.expr.template;
 
-import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
-import java.util.stream.Collectors;
-import java.time.format.DateTimeFormatter;
-import dev.lanternfish.expr.format.DateTimePrinter;
-import dev.lanternfish.expr.value.Decimals;
-import java.time.Instant;
-import dev.lanternfish.core.type.Interval;
-import java.time.temporal.IsoFields;
-import java.time.temporal.JulianFields;
-import dev.lanternfish.core.type.Kind;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import com.google.common.base.Strings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.DateTimePrinter;
+import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.value.Times;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** to_char for timestamps and intervals. */
 public final class DateWriter {
-  private static final List<String> ROMAN_MONTHS = List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+  private static final List<String> ROMAN_MONTHS =
+      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   private final Interval parts;
   private final @Nullable ZonedDateTime moment;
@@ -38,8 +41,13 @@ public final class DateWriter {
   public static String write(Object value, SqlType type, String template, ZoneId sessionZone) {
     DateWriter writer;
     if (value instanceof Long micros) {
-      ZonedDateTime moment = Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(Times.zoneOf(type, sessionZone));
-      writer = new DateWriter(new Interval(0, moment.getDayOfMonth(), moment.getLong(ChronoField.MICRO_OF_DAY)), moment, type.kind() == Kind.TIMESTAMPTZ);
+      ZonedDateTime moment =
+          Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(Times.zoneOf(type, sessionZone));
+      writer =
+          new DateWriter(
+              new Interval(0, moment.getDayOfMonth(), moment.getLong(ChronoField.MICRO_OF_DAY)),
+              moment,
+              type.kind() == Kind.TIMESTAMPTZ);
     } else {
       writer = new DateWriter((Interval) value, null, false);
     }
@@ -60,14 +68,23 @@ public final class DateWriter {
       case "SSSS", "SSSSS" -> number(token, micros / Times.MICROS_PER_SECOND, 1);
       case "MS" -> padded(fraction / 1000, 3);
       case "US" -> padded(fraction, 6);
-      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> padded(fraction, 6).substring(0, name.charAt(2) - '0');
-      case "AM", "PM", "A.M.", "P.M." -> word(token, (hours % 24 < 12 ? "A" : "P") + name.substring(1), 0);
-      case "YYYY", "YYY", "YY", "Y" -> year(token, moment == null ? parts.months() / 12 : Math.abs(Times.calendarYear(moment.toLocalDate())));
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+          padded(fraction, 6).substring(0, name.charAt(2) - '0');
+      case "AM", "PM", "A.M.", "P.M." ->
+          word(token, (hours % 24 < 12 ? "A" : "P") + name.substring(1), 0);
+      case "YYYY", "YYY", "YY", "Y" ->
+          year(
+              token,
+              moment == null
+                  ? parts.months() / 12
+                  : Math.abs(Times.calendarYear(moment.toLocalDate())));
       case "MM" -> number(token, moment == null ? parts.months() % 12 : moment.getMonthValue(), 2);
       case "DD" -> number(token, parts.days(), name.length());
       default -> {
         if (moment == null) {
-          throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid format specification for an interval value");
+          throw new SqlException(
+              SqlState.INVALID_DATETIME_FORMAT,
+              "invalid format specification for an interval value");
         }
         yield writeCalendar(token, moment);
       }
@@ -101,7 +118,15 @@ public final class DateWriter {
       case "TZH" -> (offset < 0 ? "-" : "+") + padded(Math.abs(offset) / 3600, 2);
       case "TZM" -> padded(Math.abs(offset) / 60 % 60, 2);
       case "OF" -> DateTimePrinter.offset(date.getOffset());
-      default -> !zoned ? "" : word(token, date.getZone().equals(ZoneOffset.UTC) ? "UTC" : DateTimeFormatter.ofPattern("zzz", Locale.US).format(date), 0);
+      default ->
+          !zoned
+              ? ""
+              : word(
+                  token,
+                  date.getZone().equals(ZoneOffset.UTC)
+                      ? "UTC"
+                      : DateTimeFormatter.ofPattern("zzz", Locale.US).format(date),
+                  0);
     };
   }
 
@@ -122,12 +147,17 @@ public final class DateWriter {
   }
 
   private static String padded(long value, int width) {
-    return (value < 0 ? "-" : "") + com.google.common.base.Strings.padStart(Long.toString(Math.abs(value)), width, '0');
+    return (value < 0 ? "-" : "") + Strings.padStart(Long.toString(Math.abs(value)), width, '0');
   }
 
   /** An upper-case word in the case that the field is spelt in. */
   private static String word(DateTemplate.Token token, String word, int width) {
-    int upper = token.text().equals(token.name()) ? word.length() : Character.isUpperCase(token.text().charAt(0)) ? 1 : 0;
-    return word.substring(0, upper) + word.substring(upper).toLowerCase(Locale.ROOT) + " ".repeat(token.trimmed() ? 0 : Math.max(0, width - word.length()));
+    int upper =
+        token.text().equals(token.name())
+            ? word.length()
+            : Character.isUpperCase(token.text().charAt(0)) ? 1 : 0;
+    return word.substring(0, upper)
+        + word.substring(upper).toLowerCase(Locale.ROOT)
+        + " ".repeat(token.trimmed() ? 0 : Math.max(0, width - word.length()));
   }
 }

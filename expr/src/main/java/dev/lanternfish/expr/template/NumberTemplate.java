@@ -1,21 +1,28 @@
 package dev.lanternfish.expr.template;
 
-import java.math.BigDecimal;
 import com.google.common.base.CharMatcher;
-import dev.lanternfish.expr.value.Decimals;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.math.RoundingMode;
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.value.Texts;
-/** A template such as {@code FM999,990.00}: text, then one run of digits with a sign at either end, then text. */
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A template such as {@code FM999,990.00}: text, then one run of digits with a sign at either end,
+ * then text.
+ */
 public final class NumberTemplate {
   private static final String TEXT = "((?:\"[^\"]*\"|[ $%#:/()+*=_-])*)";
-  private static final Pattern SYNTAX = Pattern.compile("(FM)?" + TEXT + "(S)?([09,G]*)(?:([.D])([09]*))?(S|MI|TH)?" + TEXT, Pattern.CASE_INSENSITIVE);
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(FM)?" + TEXT + "(S)?([09,G]*)(?:([.D])([09]*))?(S|MI|TH)?" + TEXT,
+          Pattern.CASE_INSENSITIVE);
 
   private final boolean trimmed;
   private final String prefix;
@@ -29,7 +36,8 @@ public final class NumberTemplate {
   public NumberTemplate(String template) {
     Matcher parts = SYNTAX.matcher(template);
     if (template.length() > 200 || !parts.matches()) {
-      throw SqlException.unsupported("a number template with fields other than FM, 9, 0, S, MI, TH and separators");
+      throw SqlException.unsupported(
+          "a number template with fields other than FM, 9, 0, S, MI, TH and separators");
     }
     trimmed = parts.group(1) != null;
     prefix = parts.group(2).replace("\"", "");
@@ -46,23 +54,49 @@ public final class NumberTemplate {
     boolean negative = value.signum() < 0 && rounded.signum() != 0;
     String digits = rounded.toBigInteger().toString();
     boolean overflows = digits.length() > whole.replace(",", "").length() && !digits.equals("0");
-    String before = overflows ? whole.replaceAll("[09]", "#") : writeWhole(digits.equals("0") && hasPoint && (!trimmed || rounded.signum() != 0 || fraction.contains("0") ) ? "" : digits);
+    String before =
+        overflows
+            ? whole.replaceAll("[09]", "#")
+            : writeWhole(
+                digits.equals("0")
+                        && hasPoint
+                        && (!trimmed || rounded.signum() != 0 || fraction.contains("0"))
+                    ? ""
+                    : digits);
     String after = overflows ? "#".repeat(fraction.length()) : writeFraction(rounded);
-    String sign = marker.equalsIgnoreCase("S") || marker.equalsIgnoreCase("MI") ? "" : negative ? "-" : signFirst ? "+" : trimmed ? "" : " ";
+    String sign =
+        marker.equalsIgnoreCase("S") || marker.equalsIgnoreCase("MI")
+            ? ""
+            : negative ? "-" : signFirst ? "+" : trimmed ? "" : " ";
     String padding = trimmed ? "" : " ".repeat(whole.length() - before.length());
-    return prefix + padding + sign + before + (hasPoint ? "." : "") + after + writeMarker(rounded, negative) + suffix;
+    return prefix
+        + padding
+        + sign
+        + before
+        + (hasPoint ? "." : "")
+        + after
+        + writeMarker(rounded, negative)
+        + suffix;
   }
 
   /** Reads the digits, sign and point of a text, as far as the template has places for them. */
   public BigDecimal read(String text) {
-    List<String> sides = Splitter.on('.').limit(2).splitToList(CharMatcher.anyOf("0123456789.").retainFrom(text));
-    if (sides.getFirst().length() > whole.replace(",", "").length() || (sides.size() > 1 && !hasPoint)) {
+    List<String> sides =
+        Splitter.on('.').limit(2).splitToList(CharMatcher.anyOf("0123456789.").retainFrom(text));
+    if (sides.getFirst().length() > whole.replace(",", "").length()
+        || (sides.size() > 1 && !hasPoint)) {
       throw SqlException.unsupported("to_number with more digits than its template has places");
     }
-    return Decimals.parse((text.contains("-") ? "-" : "") + sides.getFirst() + (sides.size() > 1 ? "." + Texts.range(sides.getLast(), 0, fraction.length()) : ""));
+    return Decimals.parse(
+        (text.contains("-") ? "-" : "")
+            + sides.getFirst()
+            + (sides.size() > 1 ? "." + Texts.range(sides.getLast(), 0, fraction.length()) : ""));
   }
 
-  /** Fills the places from the right, and stops at the first digit unless a 0 further left asks for zeros. */
+  /**
+   * Fills the places from the right, and stops at the first digit unless a 0 further left asks for
+   * zeros.
+   */
   private String writeWhole(String digits) {
     StringBuilder out = new StringBuilder();
     int firstZero = whole.contains("0") ? whole.indexOf('0') : whole.length();
@@ -76,14 +110,23 @@ public final class NumberTemplate {
   private String writeFraction(BigDecimal rounded) {
     String plain = rounded.toPlainString();
     String digits = plain.substring(plain.length() - fraction.length());
-    return trimmed ? digits.substring(0, Math.max(fraction.lastIndexOf('0') + 1, CharMatcher.is('0').trimTrailingFrom(digits).length())) : digits;
+    return trimmed
+        ? digits.substring(
+            0,
+            Math.max(
+                fraction.lastIndexOf('0') + 1,
+                CharMatcher.is('0').trimTrailingFrom(digits).length()))
+        : digits;
   }
 
   private String writeMarker(BigDecimal rounded, boolean negative) {
     return switch (marker.toUpperCase(Locale.ROOT)) {
       case "S" -> negative ? "-" : "+";
       case "MI" -> negative ? "-" : trimmed ? "" : " ";
-      default -> negative || hasPoint ? "" : DateWriter.ordinal(rounded.remainder(BigDecimal.valueOf(100)).longValue(), marker);
+      default ->
+          negative || hasPoint
+              ? ""
+              : DateWriter.ordinal(rounded.remainder(BigDecimal.valueOf(100)).longValue(), marker);
     };
   }
 }

@@ -3,6 +3,7 @@ package dev.lanternfish.expr.value;
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.type.Interval;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,10 @@ public enum CalendarUnit {
   DECADE(120, 0, 0, "dec decs"),
   CENTURY(1200, 0, 0, "c cent centuries"),
   MILLENNIUM(12_000, 0, 0, "mil mils millennia");
+
+  /** The units of ISO 8601 and of make_interval, in their order. */
+  public static final List<CalendarUnit> USUAL =
+      List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
 
   private static final Map<String, CalendarUnit> BY_NAME = new HashMap<>();
 

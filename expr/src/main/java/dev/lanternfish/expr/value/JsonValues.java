@@ -1,12 +1,13 @@
 package dev.lanternfish.expr.value;
 
-import java.util.stream.Collectors;
 import dev.lanternfish.core.type.Kind;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** SQL values as JSON text. */
 public final class JsonValues {
   private JsonValues() {}
@@ -16,21 +17,27 @@ public final class JsonValues {
       return "null";
     }
     if (value instanceof List<?> elements) {
-      return elements.stream().map(element -> toJson(element, type.elementType(), zone)).collect(Collectors.joining(",", "[", "]"));
+      return elements.stream()
+          .map(element -> toJson(element, type.elementType(), zone))
+          .collect(Collectors.joining(",", "[", "]"));
     }
     String text = TextFormat.format(type, value, zone);
     return switch (type.kind()) {
       case BOOLEAN -> value.toString();
       case SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, JSONB -> text;
       case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : JsonText.quote(text);
-      case TIMESTAMP, TIMESTAMPTZ -> JsonText.quote(text.replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| )", "$0:00"));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          JsonText.quote(text.replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| )", "$0:00"));
       default -> JsonText.quote(text);
     };
   }
 
   /** An object's key, in quotes. */
   public static String toKey(@Nullable Object value, SqlType type, ZoneId zone) {
-    if (value == null || type.kind() == Kind.ARRAY || type.kind() == Kind.JSON || type.kind() == Kind.JSONB) {
+    if (value == null
+        || type.kind() == Kind.ARRAY
+        || type.kind() == Kind.JSON
+        || type.kind() == Kind.JSONB) {
       throw Errors.invalidParameter("a JSON key must be a scalar, and not null");
     }
     String json = toJson(value, type, zone);

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.value;
 
 import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -75,8 +76,10 @@ public final class Times {
   }
 
   public static ZoneOffset offsetAt(long instant, ZoneId zone) {
-    return zone.getRules()
-        .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND)));
+    return zone instanceof ZoneOffset fixed
+        ? fixed
+        : zone.getRules()
+            .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND)));
   }
 
   /** What the zone's clocks show at an instant. */
@@ -89,6 +92,9 @@ public final class Times {
    * readings.
    */
   public static long toInstant(long local, ZoneId zone) {
+    if (zone instanceof ZoneOffset fixed) {
+      return Math.subtractExact(local, fixed.getTotalSeconds() * MICROS_PER_SECOND);
+    }
     LocalDateTime time =
         LocalDateTime.ofEpochSecond(Math.floorDiv(local, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
     long seconds = time.atZone(zone).withLaterOffsetAtOverlap().toEpochSecond();
@@ -121,5 +127,19 @@ public final class Times {
   /** The year as people count it, with no year 0: 1 BC is -1. */
   public static int calendarYear(LocalDate date) {
     return date.getYear() > 0 ? date.getYear() : date.getYear() - 1;
+  }
+
+  /**
+   * Which century or millennium a date is in. The first starts in year 1, and the one before it is
+   * -1.
+   */
+  public static int ordinal(LocalDate date, int years) {
+    int year = calendarYear(date);
+    return Integer.signum(year) * Math.ceilDiv(Math.abs(year), years);
+  }
+
+  /** The zone whose calendar a value of the type is read in. */
+  public static ZoneId zoneOf(SqlType type, ZoneId sessionZone) {
+    return type.kind() == Kind.TIMESTAMPTZ ? sessionZone : ZoneOffset.UTC;
   }
 }

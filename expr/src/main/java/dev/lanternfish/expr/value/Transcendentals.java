@@ -1,13 +1,13 @@
 package dev.lanternfish.expr.value;
 
-import java.math.BigDecimal;
-import java.util.function.Function;
-import java.math.MathContext;
-import java.math.RoundingMode;
+import ch.obermuhlner.math.big.BigDecimalMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import ch.obermuhlner.math.big.BigDecimalMath;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.function.Function;
 
 /** Roots, powers and logarithms of numerics, each to the scale that PostgreSQL chooses for it. */
 public final class Transcendentals {
@@ -30,50 +30,74 @@ public final class Transcendentals {
   }
 
   public static BigDecimal exp(BigDecimal value) {
-    double digits = Math.clamp(value.doubleValue() / Math.log(10), -2000, Decimals.MAX_WHOLE_DIGITS);
-    return compute(context -> BigDecimalMath.exp(value, context), digits, Decimals.resultScale((int) digits, value.scale()));
+    double digits =
+        Math.clamp(value.doubleValue() / Math.log(10), -2000, Decimals.MAX_WHOLE_DIGITS);
+    return compute(
+        context -> BigDecimalMath.exp(value, context),
+        digits,
+        Decimals.resultScale((int) digits, value.scale()));
   }
 
   public static BigDecimal ln(BigDecimal value) {
     int digits = lnDigits(value);
-    return compute(context -> BigDecimalMath.log(value, context), digits, Decimals.resultScale(digits, value.scale()));
+    return compute(
+        context -> BigDecimalMath.log(value, context),
+        digits,
+        Decimals.resultScale(digits, value.scale()));
   }
 
   public static BigDecimal log(BigDecimal base, BigDecimal value) {
     int digits = lnDigits(value) - lnDigits(base);
-    return compute(context -> BigDecimalMath.log(value, context).divide(Decimals.nonZero(BigDecimalMath.log(base, context)), context),
-        Math.max(0, digits), Decimals.resultScale(digits, Math.max(base.scale(), value.scale())));
+    return compute(
+        context ->
+            BigDecimalMath.log(value, context)
+                .divide(Decimals.nonZero(BigDecimalMath.log(base, context)), context),
+        Math.max(0, digits),
+        Decimals.resultScale(digits, Math.max(base.scale(), value.scale())));
   }
 
   public static BigDecimal power(BigDecimal base, BigDecimal exponent) {
     boolean whole = exponent.stripTrailingZeros().scale() <= 0;
     checkPower(base.signum(), exponent.signum(), whole);
     if (base.signum() == 0 || exponent.signum() == 0) {
-      return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO).setScale(Decimals.resultScale(0, base.scale()));
+      return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
+          .setScale(Decimals.resultScale(0, base.scale()));
     }
-    double digits = Math.clamp(magnitude(base) * exponent.doubleValue(), -2000, Decimals.MAX_WHOLE_DIGITS);
-    int scale = whole ? Decimals.resultScale(0, base.scale()) : Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
+    double digits =
+        Math.clamp(magnitude(base) * exponent.doubleValue(), -2000, Decimals.MAX_WHOLE_DIGITS);
+    int scale =
+        whole
+            ? Decimals.resultScale(0, base.scale())
+            : Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
     return compute(context -> BigDecimalMath.pow(base, exponent, context), digits, scale);
   }
 
   public static void checkPower(double base, double exponent, boolean wholeExponent) {
     if (base == 0 && exponent < 0) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "zero raised to a negative power is undefined");
     }
     if (base < 0 && !wholeExponent) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "a negative number raised to a non-integer power yields a complex result");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "a negative number raised to a non-integer power yields a complex result");
     }
   }
 
   public static double checkLogarithm(double value) {
     if (value <= 0) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_LOGARITHM, "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
     }
     return value;
   }
 
   public static SqlException negativeRoot() {
-    return new SqlException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+    return new SqlException(
+        SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+        "cannot take square root of a negative number");
   }
 
   /** About the power of ten of the value's natural logarithm. */
@@ -89,16 +113,21 @@ public final class Transcendentals {
   /** The decimal logarithm of the absolute value, for values beyond a double's range too. */
   private static double magnitude(BigDecimal value) {
     int exponent = value.precision() - value.scale() - 1;
-    return value.signum() == 0 ? 0 : exponent + Math.log10(value.abs().scaleByPowerOfTen(-exponent).doubleValue());
+    return value.signum() == 0
+        ? 0
+        : exponent + Math.log10(value.abs().scaleByPowerOfTen(-exponent).doubleValue());
   }
 
-  private static BigDecimal compute(Function<MathContext, BigDecimal> function, double wholeDigits, int scale) {
+  private static BigDecimal compute(
+      Function<MathContext, BigDecimal> function, double wholeDigits, int scale) {
     if (wholeDigits + scale > MAX_DIGITS) {
       throw Errors.outOfRange(SqlType.NUMERIC);
     }
     if (wholeDigits + scale < -GUARD_DIGITS) {
       return BigDecimal.ZERO.setScale(scale);
     }
-    return function.apply(new MathContext((int) Math.max(0, wholeDigits + scale) + GUARD_DIGITS)).setScale(scale, RoundingMode.HALF_UP);
+    return function
+        .apply(new MathContext((int) Math.max(0, wholeDigits + scale) + GUARD_DIGITS))
+        .setScale(scale, RoundingMode.HALF_UP);
   }
 }

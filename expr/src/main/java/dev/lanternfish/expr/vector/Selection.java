@@ -48,8 +48,12 @@ public record Selection(int[] rows, int size) {
     return size == vector.size() ? vector : vector.select(rows, size);
   }
 
-/** The selected entries of an array that has one for each row. */
-public int[] of(int[] values) {
-  int[] selected = new int[size]; for (int i = 0; i < size; i++) { selected[i] = values[rows[i]]; } return selected;
-}
+  /** The selected entries of an array that has one for each row. */
+  public int[] of(int[] values) {
+    int[] selected = new int[size];
+    for (int i = 0; i < size; i++) {
+      selected[i] = values[rows[i]];
+    }
+    return selected;
+  }
 }

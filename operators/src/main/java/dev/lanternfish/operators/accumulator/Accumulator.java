@@ -1,14 +1,17 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.expr.vector.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.vector.Vector;
+
 /** The running state of one aggregate function for each of some groups. */
 public interface Accumulator {
   /** Makes room for the groups from 0 up to the count. */
   void growTo(int groupCount);
 
-  /** Adds each row from {@code from} up to {@code to} to the group that {@code groups} gives for it. */
+  /**
+   * Adds each row from {@code from} up to {@code to} to the group that {@code groups} gives for it.
+   */
   void add(int[] groups, List<Vector> arguments, int from, int to);
 
   /** A group's result in its {@link Values} form. More rows may be added afterwards. */

@@ -1,9 +1,10 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.vector.Vector;
+
 /** array_agg. */
 final class ArrayFold implements Fold {
   private final List<@Nullable Object> elements = new ArrayList<>();

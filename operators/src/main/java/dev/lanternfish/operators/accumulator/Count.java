@@ -1,8 +1,9 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.expr.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
-import dev.lanternfish.expr.vector.Vector;
+
 /** count(*) and count(x). */
 final class Count implements Accumulator {
   private long[] counts = {};

@@ -1,15 +1,16 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.math.BigDecimal;
-import dev.lanternfish.expr.value.Decimals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.expr.value.Decimals;
+import dev.lanternfish.expr.value.Transcendentals;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
-import dev.lanternfish.expr.value.Transcendentals;
-import dev.lanternfish.expr.vector.Vector;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The variance and standard deviation of integers and numerics. */
 final class ExactMoments implements Fold.Mergeable {
   private final String function;
@@ -24,7 +25,8 @@ final class ExactMoments implements Fold.Mergeable {
   @Override
   public long add(List<Vector> arguments, int row) {
     if (arguments.getFirst().get(row) instanceof Number number) {
-      BigDecimal value = number instanceof BigDecimal exact ? exact : BigDecimal.valueOf(number.longValue());
+      BigDecimal value =
+          number instanceof BigDecimal exact ? exact : BigDecimal.valueOf(number.longValue());
       count++;
       sum = sum.add(value);
       squares = squares.add(value.multiply(value));
@@ -50,7 +52,10 @@ final class ExactMoments implements Fold.Mergeable {
   @Override
   public void save(SliceOutput out) {
     Slice encodedSum = Numerics.encode(sum);
-    out.appendLong(count).appendInt(encodedSum.length()).appendBytes(encodedSum).appendBytes(Numerics.encode(squares));
+    out.appendLong(count)
+        .appendInt(encodedSum.length())
+        .appendBytes(encodedSum)
+        .appendBytes(Numerics.encode(squares));
   }
 
   @Override

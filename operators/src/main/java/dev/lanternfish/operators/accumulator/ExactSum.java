@@ -1,20 +1,24 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.value.Decimals;
+import dev.lanternfish.expr.vector.DecimalVector;
+import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.math.BigDecimal;
-import dev.lanternfish.expr.vector.DecimalVector;
-import dev.lanternfish.expr.value.Decimals;
 import java.util.HashMap;
-import dev.lanternfish.core.type.Kind;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.core.type.Numerics;
-import io.airlift.slice.Slice;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.vector.Vector;
-/** sum and avg of integers and numerics. A group adds in a long until that overflows or the scale changes. */
+
+/**
+ * sum and avg of integers and numerics. A group adds in a long until that overflows or the scale
+ * changes.
+ */
 final class ExactSum extends Sum {
   private static final int BYTES_PER_CARRY = 160;
 
@@ -53,7 +57,13 @@ final class ExactSum extends Sum {
     }
   }
 
-  private void addCompact(int[] groups, long[] values, short @Nullable [] valueScales, boolean @Nullable [] nulls, int from, int to) {
+  private void addCompact(
+      int[] groups,
+      long[] values,
+      short @Nullable [] valueScales,
+      boolean @Nullable [] nulls,
+      int from,
+      int to) {
     for (int row = from; row < to; row++) {
       if (nulls == null || !nulls[row]) {
         counts[groups[row]]++;
@@ -75,7 +85,10 @@ final class ExactSum extends Sum {
   private void addAtOtherScale(int group, long value, int scale) {
     int common = Math.max(scale, scales[group]);
     try {
-      sums[group] = Math.addExact(Decimals.shift(sums[group], common - scales[group]), Decimals.shift(value, common - scale));
+      sums[group] =
+          Math.addExact(
+              Decimals.shift(sums[group], common - scales[group]),
+              Decimals.shift(value, common - scale));
       scales[group] = (short) common;
     } catch (ArithmeticException e) {
       carried.merge(group, BigDecimal.valueOf(sums[group], scales[group]), BigDecimal::add);
@@ -86,7 +99,9 @@ final class ExactSum extends Sum {
 
   private BigDecimal exact(int group) {
     BigDecimal sum = BigDecimal.valueOf(sums[group], scales[group]);
-    return carried.isEmpty() ? sum : Decimals.check(sum.add(carried.getOrDefault(group, BigDecimal.ZERO)));
+    return carried.isEmpty()
+        ? sum
+        : Decimals.check(sum.add(carried.getOrDefault(group, BigDecimal.ZERO)));
   }
 
   @Override

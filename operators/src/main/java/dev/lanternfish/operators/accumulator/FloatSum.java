@@ -1,12 +1,13 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.expr.value.Floats;
+import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import io.airlift.slice.DynamicSliceOutput;
-import dev.lanternfish.expr.value.Floats;
 import java.util.List;
-import io.airlift.slice.Slice;
-import dev.lanternfish.expr.vector.Vector;
+
 /** sum and avg of floats. */
 final class FloatSum extends Sum {
   private final boolean singlePrecision;
@@ -37,7 +38,8 @@ final class FloatSum extends Sum {
 
   private void add(int group, double value) {
     double sum = singlePrecision ? (float) (sums[group] + value) : sums[group] + value;
-    sums[group] = Floats.check(sum, Double.isInfinite(sums[group]) || Double.isInfinite(value), true);
+    sums[group] =
+        Floats.check(sum, Double.isInfinite(sums[group]) || Double.isInfinite(value), true);
   }
 
   @Override

@@ -1,10 +1,11 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
-import dev.lanternfish.expr.vector.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The state of an aggregate for one group, for the functions that need no tight loop. */
 interface Fold {
   /** Adds a row, and returns about how many bytes the state grew by. */

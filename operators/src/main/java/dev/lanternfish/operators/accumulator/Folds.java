@@ -1,13 +1,14 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.util.ArrayList;
 import dev.lanternfish.expr.vector.ByteRanges;
-import io.airlift.slice.DynamicSliceOutput;
-import java.util.function.IntFunction;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.airlift.slice.SliceOutput;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.SliceOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
 /** One {@link Fold} for each group. */
 final class Folds implements Accumulator {
   private static final int BYTES_PER_FOLD = 160;

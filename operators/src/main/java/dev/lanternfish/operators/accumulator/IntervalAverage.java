@@ -2,11 +2,12 @@ package dev.lanternfish.operators.accumulator;
 
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
-import dev.lanternfish.expr.vector.Vector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** avg of intervals. */
 final class IntervalAverage implements Fold.Mergeable {
   private long count;

@@ -1,10 +1,11 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.expr.vector.Vector;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.vector.Vector;
+
 /** min and max of integers, dates and times. */
 final class LongExtreme implements Accumulator {
   private final boolean max;
@@ -27,7 +28,8 @@ final class LongExtreme implements Accumulator {
     boolean[] nulls = arguments.getFirst().nulls();
     for (int row = from; row < to; row++) {
       int group = groups[row];
-      if ((nulls == null || !nulls[row]) && (!seen[group] || (values[row] > extremes[group]) == max)) {
+      if ((nulls == null || !nulls[row])
+          && (!seen[group] || (values[row] > extremes[group]) == max)) {
         extremes[group] = values[row];
         seen[group] = true;
       }

@@ -1,11 +1,12 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.expr.vector.Vector;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.key.Ordering;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.vector.Vector;
+
 /** The first of the most frequent values, from values in order. */
 final class Mode implements Fold {
   private final Comparator<Object> order;

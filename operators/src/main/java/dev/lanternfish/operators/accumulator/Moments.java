@@ -1,14 +1,15 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.airlift.slice.SliceInput;
-import io.airlift.slice.SliceOutput;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Variance, covariance and regression over floats. It sums squared deviations (Youngs and Cramer), since squared values
- * would cancel. A function of one argument has y equal to x.
+ * Variance, covariance and regression over floats. It sums squared deviations (Youngs and Cramer),
+ * since squared values would cancel. A function of one argument has y equal to x.
  */
 final class Moments implements Fold.Mergeable {
   private final String function;
@@ -25,7 +26,8 @@ final class Moments implements Fold.Mergeable {
 
   @Override
   public long add(List<Vector> arguments, int row) {
-    if (arguments.getFirst().get(row) instanceof Double y && arguments.getLast().get(row) instanceof Double x) {
+    if (arguments.getFirst().get(row) instanceof Double y
+        && arguments.getLast().get(row) instanceof Double x) {
       n++;
       sumX += x;
       sumY += y;
@@ -68,7 +70,12 @@ final class Moments implements Fold.Mergeable {
 
   @Override
   public void save(SliceOutput out) {
-    out.appendDouble(n).appendDouble(sumX).appendDouble(sumY).appendDouble(xx).appendDouble(yy).appendDouble(xy);
+    out.appendDouble(n)
+        .appendDouble(sumX)
+        .appendDouble(sumY)
+        .appendDouble(xx)
+        .appendDouble(yy)
+        .appendDouble(xy);
   }
 
   @Override

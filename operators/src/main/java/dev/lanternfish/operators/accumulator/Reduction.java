@@ -1,11 +1,12 @@
 package dev.lanternfish.operators.accumulator;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.function.BinaryOperator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.airlift.slice.Slice;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** An aggregate whose state is one value of its input's type. */
 final class Reduction implements Accumulator {
   private final BinaryOperator<Object> combine;

@@ -1,11 +1,15 @@
 package dev.lanternfish.operators.accumulator;
 
 import dev.lanternfish.expr.vector.ByteRanges;
-import io.airlift.slice.DynamicSliceOutput;
-import org.jspecify.annotations.Nullable;
-import io.airlift.slice.Slice;
 import dev.lanternfish.expr.vector.Vector;
-/** What sum and avg share. A sum merges as it adds; an average's state is its count and then its sum. */
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What sum and avg share. A sum merges as it adds; an average's state is its count and then its
+ * sum.
+ */
 abstract class Sum implements Accumulator {
   private final boolean average;
   long[] counts = {};
@@ -32,7 +36,10 @@ abstract class Sum implements Accumulator {
     if (!average) {
       return result(group);
     }
-    return new DynamicSliceOutput(3 * Long.BYTES).appendLong(counts[group]).appendBytes(encodeTotal(group)).slice();
+    return new DynamicSliceOutput(3 * Long.BYTES)
+        .appendLong(counts[group])
+        .appendBytes(encodeTotal(group))
+        .slice();
   }
 
   @Override

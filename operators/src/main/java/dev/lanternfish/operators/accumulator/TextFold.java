@@ -2,13 +2,14 @@ package dev.lanternfish.operators.accumulator;
 
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonValues;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.lanternfish.expr.value.Texts;
-import java.util.function.UnaryOperator;
 import dev.lanternfish.expr.vector.Vector;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** string_agg and the JSON aggregates, which all join pieces of text. */
 final class TextFold implements Fold {
   private interface Piece {
@@ -28,14 +29,24 @@ final class TextFold implements Fold {
 
   static TextFold create(String function, ZoneId zone) {
     if (function.equals("string_agg")) {
-      return new TextFold((arguments, row) -> (String) arguments.get(0).get(row), (arguments, row) -> (String) arguments.get(1).get(row), UnaryOperator.identity());
+      return new TextFold(
+          (arguments, row) -> (String) arguments.get(0).get(row),
+          (arguments, row) -> (String) arguments.get(1).get(row),
+          UnaryOperator.identity());
     }
-    UnaryOperator<String> finish = function.startsWith("jsonb") ? JsonText::normalize : UnaryOperator.identity();
-    Piece value = (arguments, row) -> JsonValues.toJson(arguments.getLast().get(row), arguments.getLast().type(), zone);
+    UnaryOperator<String> finish =
+        function.startsWith("jsonb") ? JsonText::normalize : UnaryOperator.identity();
+    Piece value =
+        (arguments, row) ->
+            JsonValues.toJson(arguments.getLast().get(row), arguments.getLast().type(), zone);
     if (!function.contains("object")) {
       return new TextFold(value, (_, _) -> ", ", joined -> finish.apply("[" + joined + "]"));
     }
-    Piece member = (arguments, row) -> JsonValues.toKey(arguments.getFirst().get(row), arguments.getFirst().type(), zone) + " : " + value.of(arguments, row);
+    Piece member =
+        (arguments, row) ->
+            JsonValues.toKey(arguments.getFirst().get(row), arguments.getFirst().type(), zone)
+                + " : "
+                + value.of(arguments, row);
     return new TextFold(member, (_, _) -> ", ", joined -> finish.apply("{ " + joined + " }"));
   }
 
@@ -45,7 +56,8 @@ final class TextFold implements Fold {
     if (next == null) {
       return 0;
     }
-    String added = text == null ? next : Objects.requireNonNullElse(separator.of(arguments, row), "") + next;
+    String added =
+        text == null ? next : Objects.requireNonNullElse(separator.of(arguments, row), "") + next;
     text = (text == null ? new StringBuilder() : text).append(added);
     Texts.checkLength(text.length());
     return 4L * added.length();

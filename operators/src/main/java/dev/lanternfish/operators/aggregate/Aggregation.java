@@ -1,24 +1,27 @@
 package dev.lanternfish.operators.aggregate;
 
-import dev.lanternfish.plan.AggregateCall;
-import dev.lanternfish.expr.Functions;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.operators.hash.Partitions;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.Spilling;
+import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.Aggregate;
-import java.util.stream.IntStream;
+import dev.lanternfish.plan.AggregateCall;
+import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.operators.hash.Partitions;
-import dev.lanternfish.operators.stage.Spilling;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.operators.stage.Stage;
+
 /**
- * Groups rows in a hash table. When memory is refused, a partial step puts out what it has and starts again. Any other
- * step keeps serving the groups it has, sends the rows of new ones to disk, and aggregates those afterwards.
+ * Groups rows in a hash table. When memory is refused, a partial step puts out what it has and
+ * starts again. Any other step keeps serving the groups it has, sends the rows of new ones to disk,
+ * and aggregates those afterwards.
  */
 public final class Aggregation implements Stage {
   /** A partial step only saves traffic, which is not worth a table that outgrows the caches. */
@@ -44,14 +47,34 @@ public final class Aggregation implements Stage {
 
   /** The first half of a single step, if all its calls can be split. */
   public static Optional<Aggregate> partialStepOf(Aggregate node) {
-    if (node.step() != Aggregate.Step.SINGLE || node.calls().stream().anyMatch(SortedCall::isNeededFor)) {
+    if (node.step() != Aggregate.Step.SINGLE
+        || node.calls().stream().anyMatch(SortedCall::isNeededFor)) {
       return Optional.empty();
     }
-    return Optional.of(new Aggregate(node.input(), Aggregate.Step.PARTIAL, node.keys(), node.calls().stream().map(call ->
-      new AggregateCall(call.function(), call.arguments(), call.argumentTypes(), false, call.filter(), List.of(), call.type(), requireNonNull(Functions.aggregateStateType(call.function(), call.argumentTypes())))).toList()));
+    return Optional.of(
+        new Aggregate(
+            node.input(),
+            Aggregate.Step.PARTIAL,
+            node.keys(),
+            node.calls().stream()
+                .map(
+                    call ->
+                        new AggregateCall(
+                            call.function(),
+                            call.arguments(),
+                            call.argumentTypes(),
+                            false,
+                            call.filter(),
+                            List.of(),
+                            call.type(),
+                            requireNonNull(
+                                Functions.aggregateStateType(
+                                    call.function(), call.argumentTypes()))))
+                .toList()));
   }
 
-  @Override public Iterator<Page> add(Page page) {
+  @Override
+  public Iterator<Page> add(Page page) {
     Groups held = groups();
     Iterator<Page> work = overflow == null ? held.add(page) : held.addKnown(page, overflow::add);
     boolean full = !Spilling.mayGrow(context.memory(), held.bytes());
@@ -67,8 +90,17 @@ public final class Aggregation implements Stage {
   @Override
   public Iterator<Page> finish() {
     Partitions spilled = overflow;
-    return spilled == null ? drain() : Pages.then(drain(), () -> Pages.flatMap(IntStream.range(0, Partitions.COUNT).iterator(), partition ->
-        Pages.after(new Aggregation(node, context, depth + 1).run(spilled.read(partition)), spilled.file(partition)::close)));
+    return spilled == null
+        ? drain()
+        : Pages.then(
+            drain(),
+            () ->
+                Pages.flatMap(
+                    IntStream.range(0, Partitions.COUNT).iterator(),
+                    partition ->
+                        Pages.after(
+                            new Aggregation(node, context, depth + 1).run(spilled.read(partition)),
+                            spilled.file(partition)::close)));
   }
 
   private Groups groups() {

@@ -1,18 +1,19 @@
 package dev.lanternfish.operators.aggregate;
 
-import dev.lanternfish.operators.accumulator.Accumulator;
-import dev.lanternfish.operators.accumulator.Accumulators;
-import dev.lanternfish.plan.Aggregate;
-import dev.lanternfish.plan.AggregateCall;
-import io.trino.spi.block.Block;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.List;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.accumulator.Accumulator;
+import dev.lanternfish.operators.accumulator.Accumulators;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.AggregateCall;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
 import java.time.ZoneId;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** A call that takes rows as they come. */
 final class DirectCall implements GroupedCall {
   private final AggregateCall call;
@@ -24,7 +25,8 @@ final class DirectCall implements GroupedCall {
     this.call = call;
     this.step = step;
     this.stateColumn = stateColumn;
-    this.accumulator = Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
+    this.accumulator =
+        Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
   }
 
   @Override
@@ -33,7 +35,8 @@ final class DirectCall implements GroupedCall {
     if (step == Aggregate.Step.FINAL) {
       accumulator.merge(groups, columns.get(stateColumn));
     } else {
-      accumulator.add(groups, call.arguments().stream().map(columns::get).toList(), 0, groups.length);
+      accumulator.add(
+          groups, call.arguments().stream().map(columns::get).toList(), 0, groups.length);
     }
     return Pages.none();
   }
@@ -47,7 +50,11 @@ final class DirectCall implements GroupedCall {
   @Override
   public Block results(int from, int to) {
     boolean partial = step == Aggregate.Step.PARTIAL;
-    return Values.block(partial ? call.stateType() : call.type(), IntStream.range(from, to).mapToObj(partial ? accumulator::state : accumulator::result).toList());
+    return Values.block(
+        partial ? call.stateType() : call.type(),
+        IntStream.range(from, to)
+            .mapToObj(partial ? accumulator::state : accumulator::result)
+            .toList());
   }
 
   @Override

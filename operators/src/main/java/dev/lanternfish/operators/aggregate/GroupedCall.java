@@ -1,11 +1,14 @@
 package dev.lanternfish.operators.aggregate;
 
+import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Iterator;
 import java.util.List;
-import io.trino.spi.Page;
-import dev.lanternfish.expr.vector.Vector;
-/** One aggregate call over all the groups in memory. The streams that it returns hold only pauses. */
+
+/**
+ * One aggregate call over all the groups in memory. The streams that it returns hold only pauses.
+ */
 sealed interface GroupedCall permits DirectCall, SortedCall {
   /** Adds rows, one for each entry of {@code groups}. */
   Iterator<Page> add(List<Vector> columns, int[] groups, int groupCount);

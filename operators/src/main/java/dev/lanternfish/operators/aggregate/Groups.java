@@ -1,23 +1,24 @@
 package dev.lanternfish.operators.aggregate;
 
-import dev.lanternfish.plan.Aggregate;
-import dev.lanternfish.plan.AggregateCall;
-import java.util.ArrayList;
-import io.trino.spi.block.Block;
-import java.util.function.Consumer;
-import dev.lanternfish.operators.hash.GroupTable;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import java.util.List;
 import com.google.common.collect.Lists;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
+import dev.lanternfish.expr.vector.Selection;
+import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.hash.GroupTable;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.expr.vector.Selection;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.AggregateCall;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
 /** The groups that are in memory: their keys, and the state of each call. */
 final class Groups {
   private final Aggregate node;
@@ -33,8 +34,14 @@ final class Groups {
     table = new GroupTable(keyTypes);
     keys = new RowBuffer(keyTypes);
     for (AggregateCall call : node.calls()) {
-      calls.add(SortedCall.isNeededFor(call) ? new SortedCall(call, inputTypes, context)
-          : new DirectCall(call, node.step(), node.keys().size() + calls.size(), context.statement().timeZone()));
+      calls.add(
+          SortedCall.isNeededFor(call)
+              ? new SortedCall(call, inputTypes, context)
+              : new DirectCall(
+                  call,
+                  node.step(),
+                  node.keys().size() + calls.size(),
+                  context.statement().timeZone()));
     }
     if (keyTypes.isEmpty()) {
       keys.add(new Page(1));
@@ -46,7 +53,9 @@ final class Groups {
   }
 
   long bytes() {
-    return table.bytes() + keys.retainedBytes() + calls.stream().mapToLong(GroupedCall::bytes).sum();
+    return table.bytes()
+        + keys.retainedBytes()
+        + calls.stream().mapToLong(GroupedCall::bytes).sum();
   }
 
   Iterator<Page> add(Page page) {
@@ -71,10 +80,13 @@ final class Groups {
   /** Adds the rows whose group is here already, and hands on the others. */
   Iterator<Page> addKnown(Page page, Consumer<Page> others) {
     int[] groups = table.find(Pages.columns(page, node.keys()));
-    int[] rows = IntStream.range(0, groups.length).filter(row -> groups[row] != GroupTable.ABSENT).toArray();
+    int[] rows =
+        IntStream.range(0, groups.length).filter(row -> groups[row] != GroupTable.ABSENT).toArray();
     Selection known = new Selection(rows, rows.length);
     others.accept(Pages.select(page, known.complement(groups.length)));
-    return rows.length == 0 ? Pages.none() : accumulate(Pages.select(page, known), known.of(groups));
+    return rows.length == 0
+        ? Pages.none()
+        : accumulate(Pages.select(page, known), known.of(groups));
   }
 
   private Iterator<Page> accumulate(Page page, int[] groups) {
@@ -97,11 +109,20 @@ final class Groups {
   Iterator<Page> output() {
     int count = count();
     Page allKeys = keys.take();
-    long bytes = allKeys.getSizeInBytes() + calls.stream().mapToLong(GroupedCall::resultBytes).sum();
-    return Pages.inRanges(count, Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count), (from, to) ->
-        Pages.then(Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)), () -> {
-          Page results = new Page(to - from, calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new));
-          return Pages.of(Pages.sideBySide(Pages.copyRange(allKeys, from, to), results));
-        }));
+    long bytes =
+        allKeys.getSizeInBytes() + calls.stream().mapToLong(GroupedCall::resultBytes).sum();
+    return Pages.inRanges(
+        count,
+        Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count),
+        (from, to) ->
+            Pages.then(
+                Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)),
+                () -> {
+                  Page results =
+                      new Page(
+                          to - from,
+                          calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new));
+                  return Pages.of(Pages.sideBySide(Pages.copyRange(allKeys, from, to), results));
+                }));
   }
 }

@@ -1,36 +1,39 @@
 package dev.lanternfish.operators.aggregate;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
-import dev.lanternfish.operators.accumulator.Accumulator;
-import dev.lanternfish.operators.accumulator.Accumulators;
-import dev.lanternfish.plan.AggregateCall;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import dev.lanternfish.expr.FunctionKind;
-import dev.lanternfish.expr.Functions;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.List;
-import io.trino.spi.block.LongArrayBlock;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.exec.OperatorContext;
-import java.util.Optional;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.expr.vector.Selection;
-import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.accumulator.Accumulator;
+import dev.lanternfish.operators.accumulator.Accumulators;
+import dev.lanternfish.operators.sort.Sorter;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.AggregateCall;
+import dev.lanternfish.plan.SortKey;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.LongArrayBlock;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.ZoneId;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A call with DISTINCT or an order, or one whose state grows with its rows. The rows go to a sorter, which can spill,
- * and come back a few groups at a time.
+ * A call with DISTINCT or an order, or one whose state grows with its rows. The rows go to a
+ * sorter, which can spill, and come back a few groups at a time.
  */
 final class SortedCall implements GroupedCall {
   private final AggregateCall call;
@@ -38,8 +41,11 @@ final class SortedCall implements GroupedCall {
   private final ZoneId zone;
   private final Reservation resultMemory;
 
-  /** The sorted rows hold the group, the arguments, and then the columns that only give the order. */
+  /**
+   * The sorted rows hold the group, the arguments, and then the columns that only give the order.
+   */
   private final List<SqlType> types = new ArrayList<>(List.of(SqlType.BIGINT));
+
   private final List<Integer> columns;
   private final Sorter sorter;
   private final RowOrder sameArguments;
@@ -57,17 +63,32 @@ final class SortedCall implements GroupedCall {
     this.zone = context.statement().timeZone();
     this.resultMemory = context.task().memory().reserve();
     columns = new ArrayList<>(call.arguments());
-    call.orderBy().stream().map(SortKey::column).filter(column -> !call.arguments().contains(column)).forEach(columns::add);
+    call.orderBy().stream()
+        .map(SortKey::column)
+        .filter(column -> !call.arguments().contains(column))
+        .forEach(columns::add);
     types.addAll(Pages.types(inputTypes, columns));
-    List<SortKey> identity = IntStream.rangeClosed(0, call.distinct() ? call.arguments().size() : 0).mapToObj(column -> new SortKey(column, false, false)).toList();
+    List<SortKey> identity =
+        IntStream.rangeClosed(0, call.distinct() ? call.arguments().size() : 0)
+            .mapToObj(column -> new SortKey(column, false, false))
+            .toList();
     List<SortKey> keys = new ArrayList<>(identity);
-    keys.addAll(1, call.orderBy().stream().map(key -> new SortKey(1 + columns.indexOf(key.column()), key.descending(), key.nullsFirst())).toList());
+    keys.addAll(
+        1,
+        call.orderBy().stream()
+            .map(
+                key ->
+                    new SortKey(
+                        1 + columns.indexOf(key.column()), key.descending(), key.nullsFirst()))
+            .toList());
     sameArguments = new RowOrder(types, identity);
     sorter = new Sorter(types, keys, context, context.task().memory().reserve());
   }
 
   static boolean isNeededFor(AggregateCall call) {
-    return call.distinct() || !call.orderBy().isEmpty() || Functions.aggregateStateType(call.function(), call.argumentTypes()) == null;
+    return call.distinct()
+        || !call.orderBy().isEmpty()
+        || Functions.aggregateStateType(call.function(), call.argumentTypes()) == null;
   }
 
   private static boolean isOrderedSet(AggregateCall call) {
@@ -76,11 +97,20 @@ final class SortedCall implements GroupedCall {
 
   @Override
   public Iterator<Page> add(List<Vector> input, int[] groups, int groupCount) {
-    Block groupBlock = new LongArrayBlock(groups.length, Optional.empty(), Arrays.stream(groups).asLongStream().toArray());
-    Page page = new Page(groups.length, columns.stream().map(column -> input.get(column).toBlock()).toArray(Block[]::new)).prependColumn(groupBlock);
+    Block groupBlock =
+        new LongArrayBlock(
+            groups.length, Optional.empty(), Arrays.stream(groups).asLongStream().toArray());
+    Page page =
+        new Page(
+                groups.length,
+                columns.stream().map(column -> input.get(column).toBlock()).toArray(Block[]::new))
+            .prependColumn(groupBlock);
     if (orderedSet) {
       boolean[] nulls = input.get(columns.getFirst()).nulls();
-      Selection present = nulls == null ? Selection.all(groups.length) : Selection.where(nulls, groups.length, false);
+      Selection present =
+          nulls == null
+              ? Selection.all(groups.length)
+              : Selection.where(nulls, groups.length, false);
       groupSizes = LongArrays.grow(groupSizes, groupCount);
       Arrays.stream(present.of(groups)).forEach(group -> groupSizes[group]++);
       page = Pages.select(page, present);
@@ -92,8 +122,11 @@ final class SortedCall implements GroupedCall {
   @Override
   public Iterator<Page> prepare(int from, int to) {
     groupSizes = LongArrays.grow(groupSizes, orderedSet ? to : 0);
-    Accumulator range = orderedSet ? Accumulators.orderedSet(call.function(), types.get(1), group -> groupSizes[from + group])
-        : Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
+    Accumulator range =
+        orderedSet
+            ? Accumulators.orderedSet(
+                call.function(), types.get(1), group -> groupSizes[from + group])
+            : Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
     range.growTo(to - from);
     accumulator = range;
     Iterator<Page> pages = sorted == null ? sorter.finish() : sorted;
@@ -118,7 +151,11 @@ final class SortedCall implements GroupedCall {
       return;
     }
     List<Vector> vectors = Pages.vectors(pending, types);
-    int[] groups = Arrays.stream(vectors.getFirst().longs(), 0, size).takeWhile(group -> group < to).mapToInt(group -> (int) group - from).toArray();
+    int[] groups =
+        Arrays.stream(vectors.getFirst().longs(), 0, size)
+            .takeWhile(group -> group < to)
+            .mapToInt(group -> (int) group - from)
+            .toArray();
     range.add(groups, vectors.subList(1, 1 + call.arguments().size()), 0, groups.length);
     resultMemory.resize(range.bytes(), "the result of " + call.function());
     pending = pending.getRegion(groups.length, size - groups.length);
@@ -136,7 +173,10 @@ final class SortedCall implements GroupedCall {
 
   @Override
   public Block results(int from, int to) {
-    Block results = Values.block(call.type(), IntStream.range(0, to - from).mapToObj(requireNonNull(accumulator)::result).toList());
+    Block results =
+        Values.block(
+            call.type(),
+            IntStream.range(0, to - from).mapToObj(requireNonNull(accumulator)::result).toList());
     accumulator = null;
     resultMemory.forceResize(0);
     return results;

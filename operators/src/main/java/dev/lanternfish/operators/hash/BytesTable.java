@@ -1,9 +1,10 @@
 package dev.lanternfish.operators.hash;
 
+import io.airlift.slice.XxHash64;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import io.airlift.slice.XxHash64;
+
 /** Numbers strings of bytes. */
 final class BytesTable {
   private final Slots slots = new Slots();
@@ -19,7 +20,8 @@ final class BytesTable {
     int index = slots.first(tag);
     for (long slot = slots.get(index); slot != 0; slot = slots.get(index)) {
       int entry = Slots.entry(slot);
-      if (Slots.tag(slot) == tag && Arrays.equals(arena, offsets[entry], offsets[entry + 1], data, start, end)) {
+      if (Slots.tag(slot) == tag
+          && Arrays.equals(arena, offsets[entry], offsets[entry + 1], data, start, end)) {
         return entry;
       }
       index = slots.next(index);

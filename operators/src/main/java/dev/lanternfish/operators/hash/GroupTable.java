@@ -1,12 +1,13 @@
 package dev.lanternfish.operators.hash;
 
+import dev.lanternfish.core.type.SqlType;
+import io.trino.spi.Page;
 import java.util.Arrays;
 import java.util.List;
-import io.trino.spi.Page;
-import dev.lanternfish.core.type.SqlType;
+
 /**
- * Numbers distinct keys from 0, in the order they are first seen. NULL equals NULL. Once nothing more is added, any
- * number of threads may call {@link #find}.
+ * Numbers distinct keys from 0, in the order they are first seen. NULL equals NULL. Once nothing
+ * more is added, any number of threads may call {@link #find}.
  */
 public final class GroupTable {
   public static final int ABSENT = -1;

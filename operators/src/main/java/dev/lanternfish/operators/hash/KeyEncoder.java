@@ -1,24 +1,26 @@
 package dev.lanternfish.operators.hash;
 
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import dev.lanternfish.expr.vector.Blocks;
-import dev.lanternfish.expr.vector.ByteRanges;
-import dev.lanternfish.expr.key.Canonical;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
-import dev.lanternfish.expr.vector.LongVector;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.key.Canonical;
+import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.LongVector;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import dev.lanternfish.core.type.SqlType;
+import io.trino.spi.block.Block;
 import io.trino.spi.block.ValueBlock;
-import dev.lanternfish.expr.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Turns each value of a key column into one long, equal exactly for equal values. Integers stand for themselves, short
- * strings and small numerics are packed, and the rest are numbered, in a range that is kept free for that.
+ * Turns each value of a key column into one long, equal exactly for equal values. Integers stand
+ * for themselves, short strings and small numerics are packed, and the rest are numbered, in a
+ * range that is kept free for that.
  */
 final class KeyEncoder {
   private static final int RESERVED = 0x8000_0001;
@@ -44,7 +46,9 @@ final class KeyEncoder {
     ValueBlock dictionary = block.getUnderlyingValueBlock();
     if (type.layout() != Layout.LONG && dictionary.getPositionCount() <= size / 2) {
       long[] entries = encode(dictionary, adding);
-      return new LongVector(SqlType.BIGINT, entries.length, entries, null).select(Blocks.valuePositions(block), size).longs();
+      return new LongVector(SqlType.BIGINT, entries.length, entries, null)
+          .select(Blocks.valuePositions(block), size)
+          .longs();
     }
     Vector values = Canonical.of(Vector.of(type, block));
     boolean[] nulls = values.nulls();
@@ -59,8 +63,14 @@ final class KeyEncoder {
       if (nulls != null && nulls[row]) {
         words[row] = NULL;
       } else {
-        long packed = numeric ? packNumeric(data, bytes.starts()[row], bytes.length(row)) : packBytes(data, bytes.starts()[row], bytes.length(row));
-        words[row] = packed >= 0 ? packed : number(bytes.data(), bytes.starts()[row], bytes.ends()[row], adding);
+        long packed =
+            numeric
+                ? packNumeric(data, bytes.starts()[row], bytes.length(row))
+                : packBytes(data, bytes.starts()[row], bytes.length(row));
+        words[row] =
+            packed >= 0
+                ? packed
+                : number(bytes.data(), bytes.starts()[row], bytes.ends()[row], adding);
       }
     }
     return words;
@@ -101,6 +111,8 @@ final class KeyEncoder {
     }
     long scale = data.getShort(start);
     long unscaled = data.getLong(start + Short.BYTES);
-    return scale > Byte.MAX_VALUE || unscaled << Byte.SIZE >> Byte.SIZE != unscaled ? -1 : scale << PACKED_BITS | (unscaled & PACKED_MASK);
+    return scale > Byte.MAX_VALUE || unscaled << Byte.SIZE >> Byte.SIZE != unscaled
+        ? -1
+        : scale << PACKED_BITS | (unscaled & PACKED_MASK);
   }
 }

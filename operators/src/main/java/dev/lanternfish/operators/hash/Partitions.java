@@ -1,19 +1,20 @@
 package dev.lanternfish.operators.hash;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.collect.AbstractIterator;
-import dev.lanternfish.expr.key.Hashing;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
+import dev.lanternfish.exec.page.SpillFile;
+import dev.lanternfish.expr.key.Hashing;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.exec.page.SpillFile;
 import dev.lanternfish.operators.stage.Spilling;
-import dev.lanternfish.core.type.SqlType;
+import io.trino.spi.Page;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Rows on disk, split by key so that equal keys share a file. Any thread may add. */
 public final class Partitions {
   public static final int COUNT = 16;
@@ -23,7 +24,9 @@ public final class Partitions {
   private final int depth;
   private final List<SpillFile> files;
 
-  /** @param depth how often these rows have been split before; each depth splits in another way */
+  /**
+   * @param depth how often these rows have been split before; each depth splits in another way
+   */
   public Partitions(List<SqlType> types, List<Integer> keys, int depth, OperatorContext owner) {
     this.types = types;
     this.keys = keys;
@@ -58,7 +61,9 @@ public final class Partitions {
       @Override
       protected @Nullable Page computeNext() {
         RowBuffer buffer = new RowBuffer(types);
-        while (slivers.hasNext() && buffer.rows() < Pages.MAX_ROWS / 2 && buffer.dataBytes() < Pages.TARGET_BYTES / 4) {
+        while (slivers.hasNext()
+            && buffer.rows() < Pages.MAX_ROWS / 2
+            && buffer.dataBytes() < Pages.TARGET_BYTES / 4) {
           buffer.add(slivers.next());
         }
         return buffer.rows() == 0 ? endOfData() : buffer.take();

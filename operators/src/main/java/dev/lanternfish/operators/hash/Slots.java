@@ -1,6 +1,9 @@
 package dev.lanternfish.operators.hash;
 
-/** Open addressing with linear probing. A slot holds a 32-bit tag and an entry's number; the keys lie elsewhere. */
+/**
+ * Open addressing with linear probing. A slot holds a 32-bit tag and an entry's number; the keys
+ * lie elsewhere.
+ */
 final class Slots {
   private static final int FIRST_BITS = 6;
 

@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.hash;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+
 /** Numbers keys that are a fixed count of longs. */
 final class WordTable {
   private final int width;
@@ -44,7 +45,10 @@ final class WordTable {
     for (long[] words : columns) {
       for (int row = 0; row < rows; row++) {
         long word = words[row];
-        tags[row] = Integer.rotateLeft(tags[row] * 0x9E3779B1, 15) + (int) word + (int) (word >>> 32) * 0x85EBCA6B;
+        tags[row] =
+            Integer.rotateLeft(tags[row] * 0x9E3779B1, 15)
+                + (int) word
+                + (int) (word >>> 32) * 0x85EBCA6B;
       }
     }
     return tags;

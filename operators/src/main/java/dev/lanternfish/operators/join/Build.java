@@ -1,13 +1,14 @@
 package dev.lanternfish.operators.join;
 
-import java.util.function.Consumer;
-import java.util.Iterator;
-import dev.lanternfish.plan.Join;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Stage;
+import dev.lanternfish.plan.Join;
+import io.trino.spi.Page;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Reads a join's right rows into a table or, once memory is refused, into partitions. */
 final class Build implements Stage {
   private final JoinSpec spec;
@@ -28,7 +29,8 @@ final class Build implements Stage {
   @Override
   public Iterator<Page> add(Page page) {
     empty = false;
-    hasNullKey |= spec.kind() == Join.Kind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
+    hasNullKey |=
+        spec.kind() == Join.Kind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
     if (spilled != null) {
       spilled.right().add(page);
     } else if (!table.add(page, context.memory())) {
@@ -42,7 +44,8 @@ final class Build implements Stage {
 
   @Override
   public Iterator<Page> finish() {
-    publish.accept(new RightSide(spilled == null ? table.build() : null, spilled, empty, hasNullKey));
+    publish.accept(
+        new RightSide(spilled == null ? table.build() : null, spilled, empty, hasNullKey));
     return Pages.none();
   }
 }

@@ -1,14 +1,14 @@
 package dev.lanternfish.operators.join;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import dev.lanternfish.plan.Join;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.StageOperator;
+import dev.lanternfish.plan.Join;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** What the one building driver and the probing drivers of a join share. */
 public final class HashJoin {
@@ -27,7 +27,10 @@ public final class HashJoin {
     open = new AtomicInteger(probingDrivers);
   }
 
-  /** The operator that reads the right rows. It owns their memory and files, so it lives until the probes close. */
+  /**
+   * The operator that reads the right rows. It owns their memory and files, so it lives until the
+   * probes close.
+   */
   public Operator builder(OperatorContext context) {
     return new StageOperator(new Build(spec, context, built::complete)) {
       @Override
@@ -72,7 +75,9 @@ public final class HashJoin {
 
   /** The spilled partitions that no other driver has taken, each taken as it is asked for. */
   Iterator<Integer> claimPartitions() {
-    return IntStream.generate(nextPartition::getAndIncrement).takeWhile(partition -> partition < Partitions.COUNT).iterator();
+    return IntStream.generate(nextPartition::getAndIncrement)
+        .takeWhile(partition -> partition < Partitions.COUNT)
+        .iterator();
   }
 
   void release() {

@@ -1,12 +1,23 @@
 package dev.lanternfish.operators.join;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Join;
 import java.util.List;
-import dev.lanternfish.core.type.SqlType;
+
 /** What a join's parts need to know of its plan node, worked out once. */
-record JoinSpec(Join node, List<SqlType> leftTypes, List<SqlType> rightTypes, List<Integer> leftKeys, List<Integer> rightKeys) {
+record JoinSpec(
+    Join node,
+    List<SqlType> leftTypes,
+    List<SqlType> rightTypes,
+    List<Integer> leftKeys,
+    List<Integer> rightKeys) {
   JoinSpec(Join node) {
-    this(node, node.left().types(), node.right().types(), node.keys().stream().map(Join.Key::left).toList(), node.keys().stream().map(Join.Key::right).toList());
+    this(
+        node,
+        node.left().types(),
+        node.right().types(),
+        node.keys().stream().map(Join.Key::left).toList(),
+        node.keys().stream().map(Join.Key::right).toList());
   }
 
   Join.Kind kind() {

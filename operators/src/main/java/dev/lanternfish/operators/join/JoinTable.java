@@ -1,25 +1,29 @@
 package dev.lanternfish.operators.join;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import dev.lanternfish.operators.hash.GroupTable;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import dev.lanternfish.plan.Join;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.hash.GroupTable;
+import dev.lanternfish.operators.hash.Partitions;
+import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
 import dev.lanternfish.operators.stage.Spilling;
-import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.plan.Join;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Right rows in memory, chained by key. Any number of threads may probe it. */
 final class JoinTable {
   static final int END = GroupTable.ABSENT;
 
-  /** A table this small is handed on as a dictionary, which later operators can work on an entry at a time. */
+  /**
+   * A table this small is handed on as a dictionary, which later operators can work on an entry at
+   * a time.
+   */
   private static final long DICTIONARY_BYTES = 64 << 10;
 
   private final JoinSpec spec;
@@ -29,6 +33,7 @@ final class JoinTable {
 
   /** Null if no key repeats, since each row's number is then its group's. */
   private final int @Nullable [] firstOfGroup;
+
   private final int[] nextInGroup;
 
   /** Written by all the probing threads, only ever to true, and read once they have all ended. */
@@ -50,7 +55,8 @@ final class JoinTable {
     boolean add(Page page, Reservation memory) {
       rows.add(page);
       groupOfRow.addElements(groupOfRow.size(), groups.add(Pages.columns(page, spec.rightKeys())));
-      return Spilling.mayGrow(memory, rows.retainedBytes() + groups.bytes() + 2L * Integer.BYTES * rows.rows());
+      return Spilling.mayGrow(
+          memory, rows.retainedBytes() + groups.bytes() + 2L * Integer.BYTES * rows.rows());
     }
 
     JoinTable build() {
@@ -97,7 +103,10 @@ final class JoinTable {
   int[] firstMatches(Page left) {
     int[] matches = groups.find(Pages.columns(left, spec.leftKeys()));
     for (Join.Key key : spec.node().keys()) {
-      boolean[] nulls = key.nullsEqual() ? null : Vector.of(spec.leftTypes().get(key.left()), left.getBlock(key.left())).nulls();
+      boolean[] nulls =
+          key.nullsEqual()
+              ? null
+              : Vector.of(spec.leftTypes().get(key.left()), left.getBlock(key.left())).nulls();
       for (int row = 0; nulls != null && row < matches.length; row++) {
         matches[row] = nulls[row] ? END : matches[row];
       }
@@ -122,20 +131,33 @@ final class JoinTable {
 
   Block column(int column, int[] positions, int count) {
     Block block = rows.getBlock(column);
-    return dataBytes <= DICTIONARY_BYTES ? block.getPositions(positions, 0, count) : block.copyPositions(positions, 0, count);
+    return dataBytes <= DICTIONARY_BYTES
+        ? block.getPositions(positions, 0, count)
+        : block.copyPositions(positions, 0, count);
   }
 
   Page select(int[] positions, int count) {
-    return new Page(count, IntStream.range(0, rows.getChannelCount()).mapToObj(column -> column(column, positions, count)).toArray(Block[]::new));
+    return new Page(
+        count,
+        IntStream.range(0, rows.getChannelCount())
+            .mapToObj(column -> column(column, positions, count))
+            .toArray(Block[]::new));
   }
 
   /** The right rows that the join puts out on their own, once all left rows have been tried. */
   Iterator<Page> loneRows() {
     boolean wanted = spec.kind() == Join.Kind.RIGHT_SEMI;
-    return Pages.inRanges(matched.length, Pages.rowsPerPage(Pages.TARGET_BYTES, dataBytes, size()), (from, to) -> {
-      int[] positions = IntStream.range(from, to).filter(row -> matched[row] == wanted).toArray();
-      Page right = select(positions, positions.length);
-      return Pages.of(spec.putsOutPairs() ? Pages.sideBySide(Pages.nulls(spec.leftTypes(), positions.length), right) : right);
-    });
+    return Pages.inRanges(
+        matched.length,
+        Pages.rowsPerPage(Pages.TARGET_BYTES, dataBytes, size()),
+        (from, to) -> {
+          int[] positions =
+              IntStream.range(from, to).filter(row -> matched[row] == wanted).toArray();
+          Page right = select(positions, positions.length);
+          return Pages.of(
+              spec.putsOutPairs()
+                  ? Pages.sideBySide(Pages.nulls(spec.leftTypes(), positions.length), right)
+                  : right);
+        });
   }
 }

@@ -1,18 +1,22 @@
 package dev.lanternfish.operators.join;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.Arrays;
-import dev.lanternfish.expr.vector.Blocks;
-import dev.lanternfish.plan.Join;
-import dev.lanternfish.expr.eval.Node;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.expr.eval.Rows;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.eval.Node;
+import dev.lanternfish.expr.eval.Rows;
+import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Vector;
-/** The pairs that one page of left rows makes with a table, a page at a time. It records each left row's outcome. */
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.Join;
+import io.trino.spi.Page;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pairs that one page of left rows makes with a table, a page at a time. It records each left
+ * row's outcome.
+ */
 final class Matches extends AbstractIterator<Page> {
   static final byte NONE = 0;
   static final byte FOUND = 1;
@@ -36,7 +40,9 @@ final class Matches extends AbstractIterator<Page> {
     this.left = left;
     this.outcomes = outcomes;
     this.candidates = table.firstMatches(left);
-    this.pairsPerPage = Pages.rowsPerPage(Pages.TARGET_BYTES, left.getSizeInBytes() / outcomes.length + table.bytesPerRow(), 1);
+    this.pairsPerPage =
+        Pages.rowsPerPage(
+            Pages.TARGET_BYTES, left.getSizeInBytes() / outcomes.length + table.bytesPerRow(), 1);
   }
 
   @Override
@@ -46,7 +52,8 @@ final class Matches extends AbstractIterator<Page> {
     }
     int[] leftRows = new int[pairsPerPage];
     int[] rightRows = new int[pairsPerPage];
-    int count = spec.putsOutPairs() ? allPairs(leftRows, rightRows) : undecidedPairs(leftRows, rightRows);
+    int count =
+        spec.putsOutPairs() ? allPairs(leftRows, rightRows) : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
       count = filter(residual, leftRows, rightRows, count);
     }
@@ -54,7 +61,9 @@ final class Matches extends AbstractIterator<Page> {
     if (count == 0 || !spec.putsOutPairs()) {
       return Pages.PAUSE;
     }
-    return Pages.sideBySide(isEachRowOnce(leftRows, count) ? left : left.getPositions(leftRows, 0, count), table.select(rightRows, count));
+    return Pages.sideBySide(
+        isEachRowOnce(leftRows, count) ? left : left.getPositions(leftRows, 0, count),
+        table.select(rightRows, count));
   }
 
   private int allPairs(int[] leftRows, int[] rightRows) {
@@ -78,7 +87,9 @@ final class Matches extends AbstractIterator<Page> {
   private int undecidedPairs(int[] leftRows, int[] rightRows) {
     boolean aboutRight = spec.marksRight();
     int count = 0;
-    for (int steps = 0; row < candidates.length && count < leftRows.length && steps < Pages.MAX_ROWS * 8; steps++) {
+    for (int steps = 0;
+        row < candidates.length && count < leftRows.length && steps < Pages.MAX_ROWS * 8;
+        steps++) {
       int right = candidates[row];
       if (right == JoinTable.END || (!aboutRight && outcomes[row] == FOUND)) {
         row++;
@@ -96,8 +107,14 @@ final class Matches extends AbstractIterator<Page> {
 
   private int filter(Node condition, int[] leftRows, int[] rightRows, int count) {
     int width = left.getChannelCount();
-    Vector verdicts = condition.evaluate(new Rows(column ->
-        column < width ? left.getBlock(column).getPositions(leftRows, 0, count) : table.column(column - width, rightRows, count), count));
+    Vector verdicts =
+        condition.evaluate(
+            new Rows(
+                column ->
+                    column < width
+                        ? left.getBlock(column).getPositions(leftRows, 0, count)
+                        : table.column(column - width, rightRows, count),
+                count));
     long[] values = verdicts.longs();
     boolean[] nulls = verdicts.nulls();
     int kept = 0;
@@ -116,7 +133,9 @@ final class Matches extends AbstractIterator<Page> {
     boolean single = spec.kind() == Join.Kind.SINGLE;
     for (int pair = 0; spec.kind() != Join.Kind.INNER && pair < count; pair++) {
       if (single && outcomes[leftRows[pair]] == FOUND) {
-        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+        throw new SqlException(
+            SqlState.CARDINALITY_VIOLATION,
+            "more than one row returned by a subquery used as an expression");
       }
       outcomes[leftRows[pair]] = FOUND;
     }
@@ -126,6 +145,7 @@ final class Matches extends AbstractIterator<Page> {
   }
 
   private boolean isEachRowOnce(int[] leftRows, int count) {
-    return count == candidates.length && Arrays.equals(leftRows, 0, count, Blocks.sequence(count), 0, count);
+    return count == candidates.length
+        && Arrays.equals(leftRows, 0, count, Blocks.sequence(count), 0, count);
   }
 }

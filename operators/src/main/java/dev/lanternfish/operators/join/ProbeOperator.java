@@ -1,13 +1,15 @@
 package dev.lanternfish.operators.join;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
 import dev.lanternfish.operators.stage.Pages;
-import static java.util.Objects.requireNonNull;
+import io.trino.spi.Page;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** One driver's part in a join. It takes no row until the right side is complete. */
 final class ProbeOperator implements Operator {
   private final HashJoin join;
@@ -17,7 +19,12 @@ final class ProbeOperator implements Operator {
   private @Nullable Iterator<Page> output;
   private Phase phase = Phase.READING;
 
-  private enum Phase { READING, INPUT_ENDED, AWAITING_OTHERS, LAST_OUTPUT }
+  private enum Phase {
+    READING,
+    INPUT_ENDED,
+    AWAITING_OTHERS,
+    LAST_OUTPUT
+  }
 
   ProbeOperator(HashJoin join, JoinSpec spec, OperatorContext context) {
     this.join = join;
@@ -62,12 +69,14 @@ final class ProbeOperator implements Operator {
     if (phase == Phase.INPUT_ENDED) {
       boolean last = join.endLeft(true);
       phase = right.table() == null ? Phase.AWAITING_OTHERS : Phase.LAST_OUTPUT;
-      output = last && right.table() != null && !join.isAbandoned() ? right.table().loneRows() : null;
+      output =
+          last && right.table() != null && !join.isAbandoned() ? right.table().loneRows() : null;
       return true;
     }
     if (phase == Phase.AWAITING_OTHERS && join.leftEnded().isDone()) {
       phase = Phase.LAST_OUTPUT;
-      SpilledJoin spilled = new SpilledJoin(spec, prober(), context, requireNonNull(right.spilled()), 0);
+      SpilledJoin spilled =
+          new SpilledJoin(spec, prober(), context, requireNonNull(right.spilled()), 0);
       output = join.isAbandoned() ? null : Pages.flatMap(join.claimPartitions(), spilled::join);
       return true;
     }
@@ -83,7 +92,8 @@ final class ProbeOperator implements Operator {
 
   @Override
   public boolean isFinished() {
-    boolean nothingToMatch = join.built().isDone() && join.built().resultNow().isEmpty() && !spec.keepsUnmatchedLeft();
+    boolean nothingToMatch =
+        join.built().isDone() && join.built().resultNow().isEmpty() && !spec.keepsUnmatchedLeft();
     return nothingToMatch || (phase == Phase.LAST_OUTPUT && output == null);
   }
 

@@ -1,19 +1,20 @@
 package dev.lanternfish.operators.join;
 
-import io.trino.spi.block.Block;
-import dev.lanternfish.expr.eval.Compiler;
-import dev.lanternfish.expr.ConstantFolder;
-import dev.lanternfish.core.expr.Expr;
-import java.util.Iterator;
-import dev.lanternfish.plan.Join;
-import dev.lanternfish.expr.vector.LongVector;
-import dev.lanternfish.expr.eval.Node;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.expr.vector.Selection;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.ConstantFolder;
+import dev.lanternfish.expr.eval.Compiler;
+import dev.lanternfish.expr.eval.Node;
+import dev.lanternfish.expr.vector.LongVector;
+import dev.lanternfish.expr.vector.Selection;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.Join;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /** Joins pages of left rows with tables. It belongs to one driver. */
 final class Prober {
   private final JoinSpec spec;
@@ -24,11 +25,15 @@ final class Prober {
     this.spec = spec;
     this.right = right;
     Expr condition = spec.node().residual();
-    this.residual = condition == null ? null : new Compiler(statement).compile(ConstantFolder.fold(condition, statement));
+    this.residual =
+        condition == null
+            ? null
+            : new Compiler(statement).compile(ConstantFolder.fold(condition, statement));
   }
 
   /**
-   * @param outcomes one for each left row, carried from table to table when the right rows come in several
+   * @param outcomes one for each left row, carried from table to table when the right rows come in
+   *     several
    * @param last whether no more tables follow, so that the left rows' outcomes are final
    */
   Iterator<Page> probe(JoinTable table, Page left, byte[] outcomes, boolean last) {
@@ -44,7 +49,8 @@ final class Prober {
       case ANTI -> select(left, outcomes, false);
       case LEFT, FULL, SINGLE -> {
         Page unmatched = select(left, outcomes, false);
-        yield Pages.sideBySide(unmatched, Pages.nulls(spec.rightTypes(), unmatched.getPositionCount()));
+        yield Pages.sideBySide(
+            unmatched, Pages.nulls(spec.rightTypes(), unmatched.getPositionCount()));
       }
       case MARK, IN_MARK -> left.appendColumn(marks(left, outcomes));
     };
@@ -59,14 +65,19 @@ final class Prober {
   }
 
   private Block marks(Page left, byte[] outcomes) {
-    Block key = spec.kind() == Join.Kind.IN_MARK && !right.isEmpty() ? left.getBlock(spec.leftKeys().getFirst()) : null;
+    Block key =
+        spec.kind() == Join.Kind.IN_MARK && !right.isEmpty()
+            ? left.getBlock(spec.leftKeys().getFirst())
+            : null;
     long[] values = new long[outcomes.length];
     boolean[] nulls = new boolean[outcomes.length];
     for (int row = 0; row < values.length; row++) {
       if (outcomes[row] == Matches.FOUND) {
         values[row] = 1;
       } else {
-        nulls[row] = outcomes[row] == Matches.UNKNOWN || (key != null && (right.hasNullKey() || key.isNull(row)));
+        nulls[row] =
+            outcomes[row] == Matches.UNKNOWN
+                || (key != null && (right.hasNullKey() || key.isNull(row)));
       }
     }
     return new LongVector(SqlType.BOOLEAN, values.length, values, nulls).toBlock();

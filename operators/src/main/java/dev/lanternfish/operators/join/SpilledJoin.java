@@ -1,38 +1,47 @@
 package dev.lanternfish.operators.join;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import dev.lanternfish.plan.Join;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.exec.page.SpillFile;
+import dev.lanternfish.operators.hash.Partitions;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.Join;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Joins partitions from disk. One whose right rows do not fit is split again. If that cannot help, as when they share a
- * key, they are loaded a part at a time and the left rows are read once for each part.
+ * Joins partitions from disk. One whose right rows do not fit is split again. If that cannot help,
+ * as when they share a key, they are loaded a part at a time and the left rows are read once for
+ * each part.
  */
-record SpilledJoin(JoinSpec spec, Prober prober, OperatorContext context, RightSide.Spilled files, int depth) {
+record SpilledJoin(
+    JoinSpec spec, Prober prober, OperatorContext context, RightSide.Spilled files, int depth) {
   private static final int MAX_DEPTH = 2;
 
   Iterator<Page> join(int partition) {
     SpillFile left = files.left().file(partition);
     SpillFile right = files.right().file(partition);
-    boolean idle = (left.bytes() == 0 && !spec.marksRight()) || (right.bytes() == 0 && !spec.keepsUnmatchedLeft());
-    return Pages.after(idle ? Pages.none() : new Pass(this, partition), () -> {
-      left.close();
-      right.close();
-      context.memory().forceResize(0);
-    });
+    boolean idle =
+        (left.bytes() == 0 && !spec.marksRight())
+            || (right.bytes() == 0 && !spec.keepsUnmatchedLeft());
+    return Pages.after(
+        idle ? Pages.none() : new Pass(this, partition),
+        () -> {
+          left.close();
+          right.close();
+          context.memory().forceResize(0);
+        });
   }
 
   private Iterator<Page> splitAgain(int partition) {
-    SpilledJoin finer = new SpilledJoin(spec, prober, context, RightSide.Spilled.create(spec, depth + 1, context), depth + 1);
+    SpilledJoin finer =
+        new SpilledJoin(
+            spec, prober, context, RightSide.Spilled.create(spec, depth + 1, context), depth + 1);
     context.memory().forceResize(0);
     return Iterators.concat(
         Pages.consume(files.right().read(partition), finer.files.right()::add),
@@ -40,7 +49,9 @@ record SpilledJoin(JoinSpec spec, Prober prober, OperatorContext context, RightS
         Pages.flatMap(IntStream.range(0, Partitions.COUNT).iterator(), finer::join));
   }
 
-  /** The work on one partition: load right rows until memory is refused, probe, and go on loading. */
+  /**
+   * The work on one partition: load right rows until memory is refused, probe, and go on loading.
+   */
   private static final class Pass extends AbstractIterator<Page> {
     private final SpilledJoin owner;
     private final int partition;
@@ -79,14 +90,18 @@ record SpilledJoin(JoinSpec spec, Prober prober, OperatorContext context, RightS
 
     private Iterator<Page> probe(JoinTable part, boolean last) {
       Iterator<byte[]> earlier = List.copyOf(outcomes).iterator();
-      return Pages.then(Pages.flatMap(owner.files.left().read(partition), left -> {
-        boolean known = earlier.hasNext();
-        byte[] ofPage = known ? earlier.next() : new byte[left.getPositionCount()];
-        if (!known && !last && owner.spec.kind() != Join.Kind.INNER) {
-          outcomes.add(ofPage);
-        }
-        return owner.prober.probe(part, left, ofPage, last);
-      }), part::loneRows);
+      return Pages.then(
+          Pages.flatMap(
+              owner.files.left().read(partition),
+              left -> {
+                boolean known = earlier.hasNext();
+                byte[] ofPage = known ? earlier.next() : new byte[left.getPositionCount()];
+                if (!known && !last && owner.spec.kind() != Join.Kind.INNER) {
+                  outcomes.add(ofPage);
+                }
+                return owner.prober.probe(part, left, ofPage, last);
+              }),
+          part::loneRows);
     }
   }
 }

@@ -1,16 +1,18 @@
 package dev.lanternfish.operators.sort;
 
 import com.google.common.collect.AbstractIterator;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.plan.SortKey;
+import io.trino.spi.Page;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
 import java.util.PriorityQueue;
-import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.core.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
 /** Merges sorted streams of pages. Of equal rows, those of an earlier stream come first. */
 final class Merge extends AbstractIterator<Page> {
   private final List<SqlType> types;
@@ -40,10 +42,11 @@ final class Merge extends AbstractIterator<Page> {
     this.types = types;
     this.pageBytes = pageBytes;
     RowOrder rows = new RowOrder(types, keys);
-    order = (a, b) -> {
-      int byKeys = rows.compare(a.page, a.row, b.page, b.row);
-      return byKeys != 0 ? byKeys : Integer.compare(a.index, b.index);
-    };
+    order =
+        (a, b) -> {
+          int byKeys = rows.compare(a.page, a.row, b.page, b.row);
+          return byKeys != 0 ? byKeys : Integer.compare(a.index, b.index);
+        };
     cursors = new PriorityQueue<>(order);
     for (int index = 0; index < streams.size(); index++) {
       Cursor cursor = new Cursor(index, streams.get(index));
@@ -62,7 +65,8 @@ final class Merge extends AbstractIterator<Page> {
       int from = least.row;
       do {
         least.row++;
-      } while (least.row < least.page.getPositionCount() && (rival == null || order.compare(least, rival) < 0));
+      } while (least.row < least.page.getPositionCount()
+          && (rival == null || order.compare(least, rival) < 0));
       output.add(least.page, from, least.row);
       if (least.row < least.page.getPositionCount() || least.turnPage()) {
         cursors.add(least);

@@ -1,34 +1,38 @@
 package dev.lanternfish.operators.sort;
 
+import com.google.common.collect.Iterators;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.SpillFile;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Spilling;
+import dev.lanternfish.operators.stage.Stage;
+import dev.lanternfish.plan.SortKey;
+import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import java.util.List;
-import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.exec.page.SpillFile;
-import dev.lanternfish.operators.stage.Spilling;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.operators.stage.Stage;
+
 /**
- * A stable sort of any number of rows. It sorts short runs as the rows come, and merges them at the end. When memory is
- * refused, the runs so far are merged into a file.
+ * A stable sort of any number of rows. It sorts short runs as the rows come, and merges them at the
+ * end. When memory is refused, the runs so far are merged into a file.
  */
 public final class Sorter implements Stage {
   /** A run is sorted in one go, so it must be short enough not to hold a thread for long. */
   private static final int RUN_ROWS = 1 << 17;
+
   private static final long RUN_BYTES = 16 << 20;
 
   /** A merge holds one page of each run. */
   private static final long RUN_PAGE_BYTES = 64 << 10;
 
-  /** This many files of one generation are merged into one of the next, which bounds the open files. */
+  /**
+   * This many files of one generation are merged into one of the next, which bounds the open files.
+   */
   private static final int FAN_IN = 16;
 
   private static final int SORTING_BYTES_PER_ROW = 24;
@@ -44,7 +48,8 @@ public final class Sorter implements Stage {
   private final List<SpilledRun> spilled = new ArrayList<>();
   private long runBytes;
 
-  public Sorter(List<SqlType> types, List<SortKey> keys, OperatorContext context, Reservation memory) {
+  public Sorter(
+      List<SqlType> types, List<SortKey> keys, OperatorContext context, Reservation memory) {
     this.types = types;
     this.keys = keys;
     this.context = context;
@@ -55,7 +60,9 @@ public final class Sorter implements Stage {
   @Override
   public Iterator<Page> add(Page page) {
     unsorted.add(page);
-    if (!Spilling.mayGrow(memory, runBytes + unsorted.retainedBytes() + (long) unsorted.rows() * SORTING_BYTES_PER_ROW)) {
+    if (!Spilling.mayGrow(
+        memory,
+        runBytes + unsorted.retainedBytes() + (long) unsorted.rows() * SORTING_BYTES_PER_ROW)) {
       return spill(takeRuns(), 0);
     }
     if (unsorted.rows() >= RUN_ROWS || unsorted.dataBytes() >= RUN_BYTES) {
@@ -69,10 +76,12 @@ public final class Sorter implements Stage {
     List<Iterator<Page>> streams = new ArrayList<>();
     spilled.forEach(run -> streams.add(run.file().iterator()));
     streams.addAll(takeRuns());
-    return Pages.after(merge(streams, Pages.TARGET_BYTES), () -> {
-      spilled.forEach(run -> run.file().close());
-      memory.forceResize(0);
-    });
+    return Pages.after(
+        merge(streams, Pages.TARGET_BYTES),
+        () -> {
+          spilled.forEach(run -> run.file().close());
+          memory.forceResize(0);
+        });
   }
 
   private void sortRun() {
@@ -92,7 +101,8 @@ public final class Sorter implements Stage {
     if (unsorted.rows() > 0) {
       sortRun();
     }
-    List<Iterator<Page>> streams = runs.stream().map(run -> Iterators.consumingIterator(run.iterator())).toList();
+    List<Iterator<Page>> streams =
+        runs.stream().map(run -> Iterators.consumingIterator(run.iterator())).toList();
     runs.clear();
     runBytes = 0;
     return streams;
@@ -100,20 +110,25 @@ public final class Sorter implements Stage {
 
   private Iterator<Page> spill(List<Iterator<Page>> streams, int generation) {
     SpillFile file = Spilling.newFile(context);
-    return Pages.then(Pages.consume(merge(streams, RUN_PAGE_BYTES), file::append), () -> {
-      memory.forceResize(0);
-      spilled.add(new SpilledRun(file, generation));
-      return compact(generation);
-    });
+    return Pages.then(
+        Pages.consume(merge(streams, RUN_PAGE_BYTES), file::append),
+        () -> {
+          memory.forceResize(0);
+          spilled.add(new SpilledRun(file, generation));
+          return compact(generation);
+        });
   }
 
   private Iterator<Page> compact(int generation) {
-    List<SpilledRun> peers = spilled.stream().filter(run -> run.generation() == generation).toList();
+    List<SpilledRun> peers =
+        spilled.stream().filter(run -> run.generation() == generation).toList();
     if (peers.size() < FAN_IN) {
       return Pages.none();
     }
     spilled.removeAll(peers);
-    return Pages.after(spill(peers.stream().map(run -> run.file().iterator()).toList(), generation + 1), () -> peers.forEach(run -> run.file().close()));
+    return Pages.after(
+        spill(peers.stream().map(run -> run.file().iterator()).toList(), generation + 1),
+        () -> peers.forEach(run -> run.file().close()));
   }
 
   private Iterator<Page> merge(List<Iterator<Page>> streams, long pageBytes) {

@@ -1,17 +1,22 @@
 package dev.lanternfish.operators.sort;
 
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.expr.vector.Selection;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Stage;
+import dev.lanternfish.plan.TopK;
+import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.expr.vector.Selection;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.operators.stage.Stage;
-import dev.lanternfish.plan.TopK;
-/** The first rows of an ordering. Once it has enough, a row that cannot beat the last of them is not even copied. */
+
+/**
+ * The first rows of an ordering. Once it has enough, a row that cannot beat the last of them is not
+ * even copied.
+ */
 public final class TopRows implements Stage {
   private final List<SqlType> types;
   private final TopK node;
@@ -58,6 +63,9 @@ public final class TopRows implements Stage {
 
   private Page takeBest() {
     Page page = candidates.take();
-    return page.copyPositions(PageOrder.sort(page, types, node.keys()), 0, Math.min(node.count(), page.getPositionCount()));
+    return page.copyPositions(
+        PageOrder.sort(page, types, node.keys()),
+        0,
+        Math.min(node.count(), page.getPositionCount()));
   }
 }

@@ -1,23 +1,25 @@
 package dev.lanternfish.operators.stage;
 
-import dev.lanternfish.expr.vector.Vector;
-import java.util.Arrays;
-import java.util.function.BiFunction;
-import io.trino.spi.block.Block;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.Selection;
+import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import com.google.common.primitives.Ints;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import java.util.List;
-import io.trino.spi.Page;
-import dev.lanternfish.expr.vector.Selection;
-import dev.lanternfish.core.type.SqlType;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.IntStream;
+
 /** Lazy streams of pages, and the sizes that pages are cut to. */
 public final class Pages {
   public static final Page PAUSE = new Page(0);
@@ -36,26 +38,38 @@ public final class Pages {
 
   /** The first stream and then the second, which is not asked for until the first has ended. */
   public static Iterator<Page> then(Iterator<Page> first, Supplier<Iterator<Page>> second) {
-    return Iterators.concat(Iterators.transform(List.<Supplier<Iterator<Page>>>of(() -> first, second).iterator(), Supplier::get));
+    return Iterators.concat(
+        Iterators.transform(
+            List.<Supplier<Iterator<Page>>>of(() -> first, second).iterator(), Supplier::get));
   }
 
   /** Expands each element in turn, with a pause after it. A pause in the input is not expanded. */
   public static <T> Iterator<Page> flatMap(Iterator<T> input, Function<T, Iterator<Page>> expand) {
-    return Iterators.concat(Iterators.transform(input, element ->
-        element instanceof Page page && page.getPositionCount() == 0 ? of(PAUSE) : Iterators.concat(expand.apply(requireNonNull(element)), of(PAUSE))));
+    return Iterators.concat(
+        Iterators.transform(
+            input,
+            element ->
+                element instanceof Page page && page.getPositionCount() == 0
+                    ? of(PAUSE)
+                    : Iterators.concat(expand.apply(requireNonNull(element)), of(PAUSE))));
   }
 
   /** Hands each page to the action, and puts out only pauses. */
   public static Iterator<Page> consume(Iterator<Page> input, Consumer<Page> action) {
-    return flatMap(input, page -> {
-      action.accept(page);
-      return none();
-    });
+    return flatMap(
+        input,
+        page -> {
+          action.accept(page);
+          return none();
+        });
   }
 
   /** Cuts the rows from 0 up to {@code count} into ranges, and expands each in turn. */
-  public static Iterator<Page> inRanges(int count, int step, BiFunction<Integer, Integer, Iterator<Page>> expand) {
-    return flatMap(IntStream.range(0, Math.ceilDiv(count, step)).iterator(), index -> expand.apply(index * step, (int) Math.min(count, (index + 1L) * step)));
+  public static Iterator<Page> inRanges(
+      int count, int step, BiFunction<Integer, Integer, Iterator<Page>> expand) {
+    return flatMap(
+        IntStream.range(0, Math.ceilDiv(count, step)).iterator(),
+        index -> expand.apply(index * step, (int) Math.min(count, (index + 1L) * step)));
   }
 
   /** How many rows make a page of about the wanted size, given what some rows weigh. */
@@ -69,39 +83,61 @@ public final class Pages {
 
   public static Page sideBySide(Page left, Page right) {
     Block[] blocks = new Block[left.getChannelCount() + right.getChannelCount()];
-    Arrays.setAll(blocks, i -> i < left.getChannelCount() ? left.getBlock(i) : right.getBlock(i - left.getChannelCount()));
+    Arrays.setAll(
+        blocks,
+        i ->
+            i < left.getChannelCount()
+                ? left.getBlock(i)
+                : right.getBlock(i - left.getChannelCount()));
     return new Page(left.getPositionCount(), blocks);
   }
 
   public static Page nulls(List<SqlType> types, int rows) {
-    return new Page(rows, types.stream().map(type -> Blocks.nulls(type, rows)).toArray(Block[]::new));
+    return new Page(
+        rows, types.stream().map(type -> Blocks.nulls(type, rows)).toArray(Block[]::new));
   }
 
   public static Page select(Page page, Selection selection) {
-    return selection.size() == page.getPositionCount() ? page : page.getPositions(selection.rows(), 0, selection.size());
+    return selection.size() == page.getPositionCount()
+        ? page
+        : page.getPositions(selection.rows(), 0, selection.size());
   }
 
   public static List<SqlType> types(List<SqlType> types, List<Integer> columns) {
     return columns.stream().map(types::get).toList();
   }
 
-/** The stream, followed by an action once it has ended. */
-public static Iterator<Page> after(Iterator<Page> pages, Runnable action) {
-  return then(pages, () -> { action.run(); return none(); });
-}
+  /** The stream, followed by an action once it has ended. */
+  public static Iterator<Page> after(Iterator<Page> pages, Runnable action) {
+    return then(
+        pages,
+        () -> {
+          action.run();
+          return none();
+        });
+  }
 
-/** A copy, so that a small page does not pin a large one. */
-public static Page copyRange(Page page, int from, int to) {
-  return new Page(to - from, IntStream.range(0, page.getChannelCount()).mapToObj(column -> page.getBlock(column).copyRegion(from, to - from)).toArray(Block[]::new));
-}
+  /** A copy, so that a small page does not pin a large one. */
+  public static Page copyRange(Page page, int from, int to) {
+    return new Page(
+        to - from,
+        IntStream.range(0, page.getChannelCount())
+            .mapToObj(column -> page.getBlock(column).copyRegion(from, to - from))
+            .toArray(Block[]::new));
+  }
 
-/** A large page as several of the usual size. */
-public static Iterator<Page> split(Page page) {
-  int rows = page.getPositionCount();
-  return inRanges(rows, rowsPerPage(TARGET_BYTES, page.getSizeInBytes(), rows), (from, to) -> of(copyRange(page, from, to)));
-}
+  /** A large page as several of the usual size. */
+  public static Iterator<Page> split(Page page) {
+    int rows = page.getPositionCount();
+    return inRanges(
+        rows,
+        rowsPerPage(TARGET_BYTES, page.getSizeInBytes(), rows),
+        (from, to) -> of(copyRange(page, from, to)));
+  }
 
-public static List<Vector> vectors(Page page, List<SqlType> types) {
-  return IntStream.range(0, types.size()).mapToObj(column -> Vector.of(types.get(column), page.getBlock(column))).toList();
-}
+  public static List<Vector> vectors(Page page, List<SqlType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(column -> Vector.of(types.get(column), page.getBlock(column)))
+        .toList();
+  }
 }

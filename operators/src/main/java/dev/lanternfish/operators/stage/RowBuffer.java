@@ -1,9 +1,10 @@
 package dev.lanternfish.operators.stage;
 
-import java.util.List;
+import dev.lanternfish.core.type.SqlType;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
-import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+
 /** Copies of rows in flat blocks, so that they pin nothing of the pages they came from. */
 public final class RowBuffer {
   private final PageBuilder builder;

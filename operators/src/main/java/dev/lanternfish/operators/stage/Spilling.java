@@ -1,9 +1,10 @@
 package dev.lanternfish.operators.stage;
 
-import io.micrometer.core.instrument.Metrics;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.SpillFile;
+import io.micrometer.core.instrument.Metrics;
+
 /** Decides when rows must go to disk. */
 public final class Spilling {
   /** Spilling less than this at a time would cost more in files than it frees. */
@@ -14,7 +15,10 @@ public final class Spilling {
 
   private Spilling() {}
 
-  /** Records what a structure holds, and says whether it may grow. Growing copies arrays, so it needs room to spare. */
+  /**
+   * Records what a structure holds, and says whether it may grow. Growing copies arrays, so it
+   * needs room to spare.
+   */
   public static boolean mayGrow(Reservation memory, long bytes) {
     if (bytes <= MOST_BYTES && memory.tryResize(bytes + bytes / 2)) {
       return true;

@@ -1,9 +1,10 @@
 package dev.lanternfish.operators.stage;
 
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.exec.Operator;
 import io.trino.spi.Page;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
 /** Runs a {@link Stage} under a driver. */
 public class StageOperator implements Operator {
   private final Stage stage;

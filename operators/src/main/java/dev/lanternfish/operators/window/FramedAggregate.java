@@ -1,26 +1,29 @@
 package dev.lanternfish.operators.window;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
-import java.util.Arrays;
-import java.util.Collections;
-import dev.lanternfish.expr.Functions;
-import java.util.HashMap;
-import dev.lanternfish.core.type.Layout;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.lanternfish.core.type.SqlType;
-import java.util.function.Supplier;
-import dev.lanternfish.core.type.Values;
-import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * An aggregate over each row's frame. A frame that only grows at its end goes on from the last one. Any other starts
- * afresh, but takes whole blocks of rows from partial results that are computed once.
+ * An aggregate over each row's frame. A frame that only grows at its end goes on from the last one.
+ * Any other starts afresh, but takes whole blocks of rows from partial results that are computed
+ * once.
  */
 final class FramedAggregate implements WindowFunction {
   private static final int BLOCK_ROWS = 256;
@@ -35,6 +38,7 @@ final class FramedAggregate implements WindowFunction {
 
   /** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
   private final @Nullable SqlType stateType;
+
   private final Map<Integer, Vector> blockStates = new HashMap<>();
   private Accumulator accumulator;
   private Frames.Span covered = new Frames.Span(-1, -1);
@@ -45,12 +49,16 @@ final class FramedAggregate implements WindowFunction {
     this.frames = frames;
     arguments = call.arguments().stream().map(rows::column).toList();
     List<SqlType> types = arguments.stream().map(Vector::type).toList();
-    create = () -> {
-      Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
-      created.growTo(2);
-      return created;
-    };
-    stateType = call.type().layout() == Layout.DOUBLE && !Set.of("min", "max").contains(call.function()) ? null : Functions.aggregateStateType(call.function(), types);
+    create =
+        () -> {
+          Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
+          created.growTo(2);
+          return created;
+        };
+    stateType =
+        call.type().layout() == Layout.DOUBLE && !Set.of("min", "max").contains(call.function())
+            ? null
+            : Functions.aggregateStateType(call.function(), types);
     groups = new int[rows.size()];
     if (call.filter() != null) {
       Vector filter = rows.column(call.filter());
@@ -81,9 +89,12 @@ final class FramedAggregate implements WindowFunction {
   private void addInBlocks(Frames.Span span) {
     int next = span.start();
     while (next < span.end()) {
-      // The largest block that starts here and ends within the span. Each size is 16 of the one before.
+      // The largest block that starts here and ends within the span. Each size is 16 of the one
+      // before.
       int size = 0;
-      for (long larger = BLOCK_ROWS; stateType != null && next % larger == 0 && next + larger <= span.end(); larger *= 16) {
+      for (long larger = BLOCK_ROWS;
+          stateType != null && next % larger == 0 && next + larger <= span.end();
+          larger *= 16) {
         size = (int) larger;
       }
       if (size == 0) {
@@ -99,12 +110,14 @@ final class FramedAggregate implements WindowFunction {
 
   private Vector blockState(int start, int size) {
     // A block's middle row belongs to no other block as its middle.
-    return blockStates.computeIfAbsent(start + size / 2, _ -> {
-      Accumulator block = create.get();
-      add(block, start, start + size);
-      SqlType type = requireNonNull(stateType);
-      return Vector.of(type, Values.block(type, Collections.singletonList(block.state(0))));
-    });
+    return blockStates.computeIfAbsent(
+        start + size / 2,
+        _ -> {
+          Accumulator block = create.get();
+          add(block, start, start + size);
+          SqlType type = requireNonNull(stateType);
+          return Vector.of(type, Values.block(type, Collections.singletonList(block.state(0))));
+        });
   }
 
   private void add(Accumulator target, int from, int to) {

@@ -1,15 +1,17 @@
 package dev.lanternfish.operators.window;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.plan.SortKey;
+import dev.lanternfish.plan.Window;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.lanternfish.expr.key.Ordering;
-import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.expr.vector.Vector;
-import dev.lanternfish.plan.Window;
-import static java.util.Objects.requireNonNull;
+
 /** Finds the rows of each row's frame. */
 final class Frames {
   /** The rows from {@code start} up to {@code end}. */
@@ -35,24 +37,38 @@ final class Frames {
       return List.of(new Span(start, end));
     }
     Span self = new Span(Math.clamp(row, start, end), Math.clamp(row + 1, start, end));
-    Span cut = frame.exclusion() == Window.Exclusion.CURRENT_ROW ? self : new Span(Math.clamp(rows.peersStart(row, 0), start, end), Math.clamp(rows.peersStart(row, 1), start, end));
-    return List.of(new Span(start, cut.start()), frame.exclusion() == Window.Exclusion.TIES ? self : new Span(start, start), new Span(cut.end(), end));
+    Span cut =
+        frame.exclusion() == Window.Exclusion.CURRENT_ROW
+            ? self
+            : new Span(
+                Math.clamp(rows.peersStart(row, 0), start, end),
+                Math.clamp(rows.peersStart(row, 1), start, end));
+    return List.of(
+        new Span(start, cut.start()),
+        frame.exclusion() == Window.Exclusion.TIES ? self : new Span(start, start),
+        new Span(cut.end(), end));
   }
 
-  /** @param past 0 for the first row at the bound, 1 for the first row past it */
+  /**
+   * @param past 0 for the first row at the bound, 1 for the first row past it
+   */
   private int edge(Window.Bound bound, int row, int past) {
     int first = rows.partitionStart(row);
     int end = rows.partitionEnd(row);
-    long edge = switch (bound.kind()) {
-      case UNBOUNDED_PRECEDING -> first;
-      case UNBOUNDED_FOLLOWING -> end;
-      case CURRENT_ROW -> frame.unit() == Window.Unit.ROWS ? row + past : rows.peersStart(row, past);
-      case PRECEDING, FOLLOWING -> switch (frame.unit()) {
-        case ROWS -> row + distance(bound, row) + past;
-        case GROUPS -> rows.peersStart(row, distance(bound, row) + past);
-        case RANGE -> search(rows.column(requireNonNull(bound.offset())).get(row), first, end, past);
-      };
-    };
+    long edge =
+        switch (bound.kind()) {
+          case UNBOUNDED_PRECEDING -> first;
+          case UNBOUNDED_FOLLOWING -> end;
+          case CURRENT_ROW ->
+              frame.unit() == Window.Unit.ROWS ? row + past : rows.peersStart(row, past);
+          case PRECEDING, FOLLOWING ->
+              switch (frame.unit()) {
+                case ROWS -> row + distance(bound, row) + past;
+                case GROUPS -> rows.peersStart(row, distance(bound, row) + past);
+                case RANGE ->
+                    search(rows.column(requireNonNull(bound.offset())).get(row), first, end, past);
+              };
+        };
     return Math.clamp(edge, first, end);
   }
 
@@ -61,9 +77,11 @@ final class Frames {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
     }
     if (distance < 0) {
-      throw new SqlException(SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+      throw new SqlException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
     }
-    return Math.min(distance, Integer.MAX_VALUE) * (bound.kind() == Window.BoundKind.PRECEDING ? -1 : 1);
+    return Math.min(distance, Integer.MAX_VALUE)
+        * (bound.kind() == Window.BoundKind.PRECEDING ? -1 : 1);
   }
 
   private int search(@Nullable Object limit, int first, int end, int past) {
@@ -71,7 +89,8 @@ final class Frames {
     Vector values = rows.column(key.column());
     Comparator<Object> ascending = Ordering.ofValues(values.type());
     Comparator<Object> directed = key.descending() ? ascending.reversed() : ascending;
-    Comparator<Object> order = key.nullsFirst() ? Comparator.nullsFirst(directed) : Comparator.nullsLast(directed);
+    Comparator<Object> order =
+        key.nullsFirst() ? Comparator.nullsFirst(directed) : Comparator.nullsLast(directed);
     int low = first;
     int high = end;
     while (low < high) {

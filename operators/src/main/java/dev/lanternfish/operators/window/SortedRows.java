@@ -1,18 +1,25 @@
 package dev.lanternfish.operators.window;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.function.IntPredicate;
-import java.util.List;
-import io.trino.spi.Page;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.sort.PageOrder;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.vector.Vector;
-/** Whole partitions in order, with the bounds of each row's partition and of its peers. Ends are exclusive. */
+import io.trino.spi.Page;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Whole partitions in order, with the bounds of each row's partition and of its peers. Ends are
+ * exclusive.
+ */
 final class SortedRows {
-  /** Frames can make one row cost as much as a partition, so a page is cut short after this many values. */
+  /**
+   * Frames can make one row cost as much as a partition, so a page is cut short after this many
+   * values.
+   */
   private static final long WORK_PER_PAGE = 1 << 20;
 
   private final List<Vector> columns;
@@ -45,7 +52,8 @@ final class SortedRows {
     this.orderBy = orderBy;
     IntComparator partitionOrder = PageOrder.of(page, types, partitionBy);
     IntComparator order = partitionOrder.thenComparing(PageOrder.of(page, types, orderBy));
-    partitions = Runs.find(page.getPositionCount(), row -> partitionOrder.compare(row - 1, row) != 0);
+    partitions =
+        Runs.find(page.getPositionCount(), row -> partitionOrder.compare(row - 1, row) != 0);
     peers = Runs.find(page.getPositionCount(), row -> order.compare(row - 1, row) != 0);
   }
 
@@ -69,7 +77,10 @@ final class SortedRows {
     return partitions.start(partitions.ofRow()[row] + 1);
   }
 
-  /** Where the group of peers starts that is this many groups after the row's own. It may lie outside the partition. */
+  /**
+   * Where the group of peers starts that is this many groups after the row's own. It may lie
+   * outside the partition.
+   */
   int peersStart(int row, long groups) {
     return peers.start(peers.ofRow()[row] + groups);
   }

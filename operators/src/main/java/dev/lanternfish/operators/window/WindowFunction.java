@@ -1,12 +1,13 @@
 package dev.lanternfish.operators.window;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A window function over some sorted rows. It is asked about each row in turn. */
 @FunctionalInterface
 interface WindowFunction {
@@ -19,14 +20,32 @@ interface WindowFunction {
       case "row_number" -> row -> row - rows.partitionStart(row) + 1L;
       case "rank" -> row -> rows.peersStart(row, 0) - rows.partitionStart(row) + 1L;
       case "dense_rank" -> row -> (long) rows.denseRank(row);
-      case "percent_rank" -> row -> (rows.peersStart(row, 0) - rows.partitionStart(row)) / Math.max(1.0, partitionSize(rows, row) - 1);
-      case "cume_dist" -> row -> (rows.peersStart(row, 1) - rows.partitionStart(row)) / (double) partitionSize(rows, row);
-      case "ntile" -> row -> ntile(arguments.getFirst().get(rows.partitionStart(row)), row - rows.partitionStart(row), partitionSize(rows, row));
+      case "percent_rank" ->
+          row ->
+              (rows.peersStart(row, 0) - rows.partitionStart(row))
+                  / Math.max(1.0, partitionSize(rows, row) - 1);
+      case "cume_dist" ->
+          row ->
+              (rows.peersStart(row, 1) - rows.partitionStart(row))
+                  / (double) partitionSize(rows, row);
+      case "ntile" ->
+          row ->
+              ntile(
+                  arguments.getFirst().get(rows.partitionStart(row)),
+                  row - rows.partitionStart(row),
+                  partitionSize(rows, row));
       case "lag" -> row -> shifted(arguments, rows, row, -1);
       case "lead" -> row -> shifted(arguments, rows, row, 1);
       case "first_value" -> row -> nth(arguments.getFirst(), frames.at(row), 1L);
-      case "last_value" -> row -> frames.at(row).reversed().stream().filter(span -> span.size() > 0).findFirst().map(span -> arguments.getFirst().get(span.end() - 1)).orElse(null);
-      case "nth_value" -> row -> nth(arguments.getFirst(), frames.at(row), arguments.get(1).get(row));
+      case "last_value" ->
+          row ->
+              frames.at(row).reversed().stream()
+                  .filter(span -> span.size() > 0)
+                  .findFirst()
+                  .map(span -> arguments.getFirst().get(span.end() - 1))
+                  .orElse(null);
+      case "nth_value" ->
+          row -> nth(arguments.getFirst(), frames.at(row), arguments.get(1).get(row));
       default -> new FramedAggregate(call, rows, frames, zone);
     };
   }
@@ -40,15 +59,19 @@ interface WindowFunction {
       return null;
     }
     if (buckets <= 0) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "argument of ntile must be greater than zero");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
+          "argument of ntile must be greater than zero");
     }
     long small = size / buckets;
     long larger = size % buckets;
     return 1 + (index < larger * (small + 1) ? index / (small + 1) : (index - larger) / small);
   }
 
-  private static @Nullable Object shifted(List<Vector> arguments, SortedRows rows, int row, int direction) {
-    if (!((arguments.size() > 1 ? arguments.get(1).get(row) : (Object) 1L) instanceof Long offset)) {
+  private static @Nullable Object shifted(
+      List<Vector> arguments, SortedRows rows, int row, int direction) {
+    if (!((arguments.size() > 1 ? arguments.get(1).get(row) : (Object) 1L)
+        instanceof Long offset)) {
       return null;
     }
     long source = row + direction * offset;
@@ -58,12 +81,15 @@ interface WindowFunction {
     return arguments.size() > 2 ? arguments.get(2).get(row) : null;
   }
 
-  private static @Nullable Object nth(Vector values, List<Frames.Span> frame, @Nullable Object argument) {
+  private static @Nullable Object nth(
+      Vector values, List<Frames.Span> frame, @Nullable Object argument) {
     if (!(argument instanceof Long place)) {
       return null;
     }
     if (place <= 0) {
-      throw new SqlException(SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "argument of nth_value must be greater than zero");
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
+          "argument of nth_value must be greater than zero");
     }
     long skip = place - 1;
     for (Frames.Span span : frame) {

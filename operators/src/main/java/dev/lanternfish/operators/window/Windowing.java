@@ -1,23 +1,28 @@
 package dev.lanternfish.operators.window;
 
 import com.google.common.collect.AbstractIterator;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.operators.sort.Sorter;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Stage;
+import dev.lanternfish.plan.SortKey;
+import dev.lanternfish.plan.Window;
+import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.exec.OperatorContext;
-import io.trino.spi.Page;
-import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.plan.SortKey;
-import dev.lanternfish.operators.sort.Sorter;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.operators.stage.Stage;
 import java.util.stream.Stream;
-import dev.lanternfish.core.type.Values;
-import dev.lanternfish.plan.Window;
-/** Sorts rows by partition and order, and computes the functions over whole partitions, which must fit in memory. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts rows by partition and order, and computes the functions over whole partitions, which must
+ * fit in memory.
+ */
 public final class Windowing implements Stage {
   private static final int BYTES_PER_ROW_AND_FUNCTION = 48;
 
@@ -36,9 +41,15 @@ public final class Windowing implements Stage {
     this.types = node.input().types();
     this.context = context;
     this.partitionMemory = context.memory();
-    partitionKeys = node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
+    partitionKeys =
+        node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
     partitionOrder = new RowOrder(types, partitionKeys);
-    sorter = new Sorter(types, Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList(), context, context.task().memory().reserve());
+    sorter =
+        new Sorter(
+            types,
+            Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList(),
+            context,
+            context.task().memory().reserve());
     held = new RowBuffer(types);
   }
 
@@ -59,13 +70,18 @@ public final class Windowing implements Stage {
     while (start > 0 && partitionOrder.compare(page, start - 1, page, last) == 0) {
       start--;
     }
-    boolean continues = start == 0 && (lastRow == null || partitionOrder.compare(lastRow, 0, page, 0) == 0);
+    boolean continues =
+        start == 0 && (lastRow == null || partitionOrder.compare(lastRow, 0, page, 0) == 0);
     lastRow = page.getRegion(last, 1);
     held.add(page, 0, start);
     Page complete = continues ? Pages.PAUSE : held.take();
     held.add(page, start, last + 1);
     long rows = (long) held.rows() + complete.getPositionCount();
-    partitionMemory.resize(held.dataBytes() + complete.getSizeInBytes() + rows * BYTES_PER_ROW_AND_FUNCTION * node.functions().size(), "a window's partition");
+    partitionMemory.resize(
+        held.dataBytes()
+            + complete.getSizeInBytes()
+            + rows * BYTES_PER_ROW_AND_FUNCTION * node.functions().size(),
+        "a window's partition");
     return compute(complete);
   }
 
@@ -75,7 +91,10 @@ public final class Windowing implements Stage {
       return Pages.none();
     }
     SortedRows rows = new SortedRows(page, types, partitionKeys, node.orderBy());
-    List<WindowFunction> functions = node.functions().stream().map(function -> WindowFunction.create(function, rows, context.statement().timeZone())).toList();
+    List<WindowFunction> functions =
+        node.functions().stream()
+            .map(function -> WindowFunction.create(function, rows, context.statement().timeZone()))
+            .toList();
     int step = Pages.rowsPerPage(Pages.TARGET_BYTES, page.getSizeInBytes(), count);
     return new AbstractIterator<>() {
       private int next;
@@ -87,10 +106,14 @@ public final class Windowing implements Stage {
         }
         int from = next;
         List<List<?>> results = new ArrayList<>();
-        for (rows.resetWork(); next < count && next - from < step && !rows.hasWorkedEnough(); next++) {
+        for (rows.resetWork();
+            next < count && next - from < step && !rows.hasWorkedEnough();
+            next++) {
           results.add(functions.stream().map(function -> function.at(next)).toList());
         }
-        return Pages.sideBySide(Pages.copyRange(page, from, next), Values.page(node.functions().stream().map(Window.Function::type).toList(), results));
+        return Pages.sideBySide(
+            Pages.copyRange(page, from, next),
+            Values.page(node.functions().stream().map(Window.Function::type).toList(), results));
       }
     };
   }

@@ -12,6 +12,7 @@ import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.stream.StreamingOperators;
+import dev.lanternfish.operators.HoldingOperators;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -93,7 +94,8 @@ final class Task {
             root,
             context,
             count,
-            List.of(edges, new StreamingOperators(), new CallOperators(calls)));
+            List.of(
+                edges, new StreamingOperators(), new CallOperators(calls), new HoldingOperators()));
     planner.end(edges.send(planner.plan(root), planner));
     return planner;
   }
