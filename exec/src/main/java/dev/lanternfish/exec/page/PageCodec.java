@@ -17,6 +17,7 @@ import io.trino.spi.block.RunLengthBlockEncoding;
 import io.trino.spi.block.VariableWidthBlockEncoding;
 import io.trino.spi.type.Type;
 import java.util.List;
+import java.util.Optional;
 
 /** A page as bytes, in Trino's block encodings. The bytes never outlive a statement. */
 public final class PageCodec {
@@ -70,8 +71,13 @@ public final class PageCodec {
       for (int tag = 0; tag < ENCODINGS.size(); tag++) {
         BlockEncoding encoding = ENCODINGS.get(tag);
         if (encoding.getBlockClass() == block.getClass()) {
-          out.writeByte(tag);
-          encoding.writeBlock(this, out, block);
+          Optional<Block> simpler = encoding.replacementBlockForWrite(block);
+          if (simpler.isPresent()) {
+            writeBlock(out, simpler.get());
+          } else {
+            out.writeByte(tag);
+            encoding.writeBlock(this, out, block);
+          }
           return;
         }
       }

@@ -35,6 +35,7 @@ class PageBytesTest {
       List.of(
           FLAT,
           FLAT.getRegion(1, 2),
+          FLAT.getPositions(new int[] {2, 2}, 0, 2),
           FLAT.getPositions(new int[] {2, 0, 2, 1}, 0, 4),
           FLAT.getColumns(0, 1, 2, 3)
               .appendColumn(RunLengthEncodedBlock.create(FLAT.getBlock(4).getRegion(0, 1), 3)));
