@@ -1,4 +1,6 @@
 package dev.lanternfish.engine;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.tables.RestCatalog;
 
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
@@ -138,34 +140,25 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   /**
    * Runs and commits one statement in a session of its own, for a user whose password the caller
-   * has checked. It blocks, and fails with a SqlException.
+   * has checked. It blocks, fails with a SqlException, and is cancelled by an interrupt.
    *
    * @param maxRows bounds the rows, and the model calls made for them
    * @param parameters the values of $1, $2 and so on, as text
    */
   public QueryResult query(String user, String sql, int maxRows, String... parameters) {
-    var client = new CollectingClient();
-    try (Session session = sessions.open(user, Map.of(), client)) {
-      session.prepare("", sql, List.of());
-      List<SqlType> types = session.describeStatement("").parameters();
-      if (types.size() != parameters.length) {
-        throw new SqlException(
-            SqlState.UNDEFINED_PARAMETER, "the statement needs " + types.size() + " parameters");
-      }
-      List<Expr.Constant> values =
-          IntStream.range(0, parameters.length)
-              .mapToObj(
-                  i ->
-                      new Expr.Constant(
-                          types.get(i),
-                          TextFormat.parse(types.get(i), parameters[i], session.timeZone())))
-              .toList();
-      session.bind("", "", values, List.of());
-      session.describePortal("").ifPresent(client::describe);
-      session.execute("", maxRows);
-      session.sync();
-    }
-    return client.result();
+    return new LocalStatement(sql, maxRows, List.of(parameters)).run(client -> sessions.open(user, Map.of(), client));
+  }
+
+  /** As {@link #query}, for a poll: it returns all rows, and system.queries does not list it. */
+  public QueryResult inspect(String user, String sql, String... parameters) {
+    return new LocalStatement(sql, 0, List.of(parameters)).run(client -> sessions.openUnlisted(user, client));
+  }
+
+  /** Answers a request to the Iceberg REST catalog, which shows the tables that the user may read. */
+  public RestCatalog.Response icebergCatalog(String user, String method, String target) {
+    var catalog = new Draft(services.catalog().snapshot());
+    Principal principal = Principal.of(catalog, user);
+    return new RestCatalog(services.tables()).handle(method, target, table -> principal.mayRead(catalog, table));
   }
 
   /** Leaves its jobs to another coordinator. */

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.catalog;
+import dev.lanternfish.tables.TableName;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -29,6 +30,12 @@ public record Principal(String name, boolean administrator, Set<String> roles) {
 
   public boolean may(Privilege privilege, Access access) {
     return owns(access) || roles.stream().anyMatch(role -> access.of(role).contains(privilege));
+  }
+
+  public boolean mayRead(Draft catalog, TableName table) {
+    return catalog.get(Keyspace.SCHEMAS, table.schema()).filter(schema -> may(Privilege.USAGE, schema.access()))
+        .flatMap(schema -> catalog.get(Keyspace.RELATIONS, Keyspace.path(schema.name(), table.name())))
+        .filter(relation -> may(Privilege.SELECT, relation.access())).isPresent();
   }
 
   /** Whether this user may see and cancel the statements of that one. */

@@ -1,4 +1,9 @@
 package dev.lanternfish.engine.query;
+import dev.lanternfish.plan.DistributedPlan;
+import java.util.HashSet;
+import com.google.common.collect.Maps;
+import java.util.Set;
+import java.util.function.Supplier;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
@@ -50,17 +55,10 @@ public final class Queries {
 
   /** Binds a statement that is about to run. */
   public BoundStatement bind(DataStatement statement) {
-    var catalog = new StatementCatalog(scope);
-    BoundStatement bound = binder(catalog).bind(statement, scope.parameters());
-    var committed = new Draft(scope.services().catalog().cached());
-    for (String gateway : catalog.gateways()) {
-      // The cluster deals out permits only for the gateways that are committed.
-      if (!committed.contains(Keyspace.GATEWAYS, gateway)) {
-        scope.caller().commitBefore("calling the new gateway \"" + gateway + "\"");
-        return binder().bind(statement, scope.parameters());
-      }
-    }
-    return bound;
+    var effects = new BindingEffects();
+    Supplier<BoundStatement> bind = () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
+    BoundStatement bound = bind.get();
+    return effects.prepare(scope, bound) ? bind.get() : bound;
   }
 
   /**
@@ -111,17 +109,7 @@ public final class Queries {
     if (!plan.plan().callSites().isEmpty()) {
       startSpending();
     }
-    // Read now, since the transaction is for this thread and a cursor may outlive its snapshot.
-    Map<String, Page> builtIn = new HashMap<>();
-    plan.plan().fragments().stream()
-        .flatMap(fragment -> fragment.scan().stream())
-        .map(Scan::source)
-        .filter(
-            source ->
-                source instanceof ScanSource.Coordinator && !inputs.containsKey(source.name()))
-        .forEach(
-            source ->
-                builtIn.computeIfAbsent(source.name(), name -> BuiltInTables.read(name, scope)));
+    Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =
         source ->
             requireNonNullElseGet(
@@ -148,6 +136,17 @@ public final class Queries {
         execution.want(totalRows);
       }
     };
+  }
+
+  /** Read up front, since the transaction is for one thread and a cursor may outlive its snapshot. */
+  private Map<String, Page> readBuiltInTables(DistributedPlan plan, Set<String> otherSources) {
+    Map<String, Set<Integer>> columns = new HashMap<>();
+    plan.fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .filter(scan -> scan.source() instanceof ScanSource.Coordinator)
+        .forEach(scan -> columns.computeIfAbsent(scan.source().name(), _ -> new HashSet<>()).addAll(scan.columns()));
+    columns.keySet().removeAll(otherSources);
+    return Maps.toMap(columns.keySet(), name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
   }
 
   private void startSpending() {

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.query;
+import dev.lanternfish.cluster.protocol.View;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,17 +43,18 @@ public final class StatementCatalog implements CatalogView {
   private final Scope scope;
   private final Principal principal;
   private final RelationEntry.@Nullable View view;
-  private final Set<String> gateways;
+  private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
 
   public StatementCatalog(Scope scope) {
-    this(scope, scope.principal(), null, new HashSet<>());
+    this(scope, new BindingEffects());
+ }
+
+ StatementCatalog(Scope scope, BindingEffects effects) { this(scope, scope.principal(), null, effects);
   }
 
   private StatementCatalog(
-      Scope scope, Principal principal, RelationEntry.@Nullable View view, Set<String> gateways) {
-    this.scope = scope;
-    this.gateways = gateways;
+      Scope scope, Principal principal, RelationEntry.@Nullable View view, BindingEffects effects) { this.scope = scope; this.effects = effects;
     this.principal = principal;
     this.view = view;
   }
@@ -62,10 +64,6 @@ public final class StatementCatalog implements CatalogView {
     return List.copyOf(used);
   }
 
-  /** The gateways of the models that have been looked up, here or inside views. */
-  Set<String> gateways() {
-    return gateways;
-  }
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
@@ -161,8 +159,7 @@ public final class StatementCatalog implements CatalogView {
     return new StatementCatalog(
         scope,
         Principal.of(scope.catalog(), entry.access().owner()),
-        (RelationEntry.View) entry.body(),
-        gateways);
+        (RelationEntry.View) entry.body(), effects);
   }
 
   /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */
@@ -173,7 +170,7 @@ public final class StatementCatalog implements CatalogView {
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
     scope.principal().require(Privilege.USAGE, entry.access(), "model", entry.name());
     Model model = entry.resolve(definitions);
-    gateways.add(model.gateway().name());
+    effects.gateways.add(model.gateway().name());
     return model;
   }
 
@@ -207,7 +204,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public Optional<CatalogFunction> function(String name, int argumentCount) {
-    return CatalogFunctions.find(scope, name, argumentCount);
+    return new CatalogFunctions(scope, effects::mayAct).find(name, argumentCount);
   }
 
   private RelationEntry entry(QualifiedName name) {

@@ -28,7 +28,8 @@ final class PortalRunner {
   private final Activities activities;
   private final Client client;
   private final Dispatcher dispatcher;
-  private volatile @Nullable Activity current;
+  private boolean listing = true;
+ private volatile @Nullable Activity current;
   private volatile @Nullable SqlException abandoned;
 
   PortalRunner(EngineSession session, Activities activities, Client client, Dispatcher dispatcher) {
@@ -118,7 +119,9 @@ final class PortalRunner {
     }
   }
 
-  void cancel(SqlException reason) {
+  void stopListing() { listing = false; }
+
+ void cancel(SqlException reason) {
     Activity activity = current;
     if (activity != null) {
       activity.cancel(reason);
@@ -145,7 +148,7 @@ final class PortalRunner {
   private Activity begin(Portal portal, Statement statement) {
     Optional<String> text = Dispatcher.listedText(statement);
     var activity = new Activity(session.user(), text.orElse(""));
-    text.ifPresent(_ -> activities.begin(activity));
+    if (listing && text.isPresent()) { activities.begin(activity); }
     portal.start(activity);
     return activity;
   }

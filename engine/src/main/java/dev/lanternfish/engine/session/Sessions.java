@@ -50,6 +50,17 @@ public final class Sessions {
   }
 
   public Session open(String user, Map<String, String> startup, Client client) {
+    return create(user, startup, client);
+  }
+
+  /** A session whose statements stay out of system.queries. */
+  public Session openUnlisted(String user, Client client) {
+    EngineSession session = create(user, Map.of(), client);
+    session.runner().stopListing();
+    return session;
+  }
+
+  private EngineSession create(String user, Map<String, String> startup, Client client) {
     RoleEntry role = new Draft(services.catalog().cached()).require(Keyspace.ROLES, user);
     SessionSettings settings = SessionSettings.atLogin(role, startup);
     // Drawn at random, so that coordinators need not agree on the numbers.
@@ -58,7 +69,7 @@ public final class Sessions {
     var session = new EngineSession(services, jobs, settings, key, client, () -> closed(processId));
     if (open.putIfAbsent(processId, session) != null || hasTemporaryRelations(processId)) {
       open.remove(processId, session);
-      return open(user, startup, client);
+      return create(user, startup, client);
     }
     return session;
   }

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.settings;
+import java.util.Optional;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -22,6 +23,8 @@ public enum Setting {
   LOCK_TIMEOUT("lock_timeout", "0", SettingValues::duration),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
       "idle_in_transaction_session_timeout", "0", SettingValues.only("0")),
+  // There is no compiler to turn off, but asyncpg does so before it looks up a type.
+  JIT("jit", "off", SettingValues::onOff),
   SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
   TIME_ZONE("TimeZone", "UTC", SettingValues::timeZone),
@@ -76,10 +79,11 @@ public enum Setting {
     this.parser = parser;
   }
 
-  public static Setting named(String name) {
-    return Arrays.stream(values())
-        .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
-        .findFirst()
+  public static Optional<Setting> find(String name) {
+    return Arrays.stream(values()).filter(setting -> setting.sqlName.equalsIgnoreCase(name)).findFirst();
+  }
+
+  public static Setting named(String name) { return find(name)
         .orElseThrow(
             () ->
                 new SqlException(

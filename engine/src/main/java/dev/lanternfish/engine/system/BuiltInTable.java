@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.system;
+import io.trino.spi.block.Block;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.model.CallStats;
@@ -27,13 +28,17 @@ public final class BuiltInTable<T> {
   }
 
   private final QualifiedName name;
-  private final Function<Scope, ? extends Collection<T>> items;
+  private final Function<Scope, List<T>> items;
   private final List<Column> columns = new ArrayList<>();
   private final List<Field<T>> fields = new ArrayList<>();
 
-  BuiltInTable(String schema, String name, Function<Scope, ? extends Collection<T>> items) {
+  BuiltInTable(String schema, String name, Function<Scope, List<T>> items) {
     this.name = new QualifiedName(schema, name);
     this.items = items;
+  }
+
+  static <T> BuiltInTable<T> inPgCatalog(String name, Function<Scope, List<T>> items) {
+    return new BuiltInTable<>(BuiltInTables.PG_CATALOG, name, items);
   }
 
   BuiltInTable<T> column(String column, SqlType type, Field<T> field) {
@@ -76,7 +81,7 @@ public final class BuiltInTable<T> {
 
   /** Columns, named with spaces between them, that have one value in every row. */
   BuiltInTable<T> constant(SqlType type, @Nullable Object value, String names) {
-    Splitter.on(' ').split(names).forEach(column -> column(column, type, _ -> value));
+    Splitter.onPattern("\\s+").split(names).forEach(column -> column(column, type, _ -> value));
     return this;
   }
 
@@ -100,12 +105,15 @@ public final class BuiltInTable<T> {
     return new ScanSource.Coordinator(name.toString(), List.copyOf(columns));
   }
 
-  Page read(Scope scope) {
-    return Values.page(
-        columns.stream().map(Column::type).toList(),
-        items.apply(scope).stream()
-            .map(item -> fields.stream().map(field -> value(field.of(item))).toList())
-            .toList());
+  /** Columns that are not wanted are NULL, since some cost a read of the store for each row. */
+  Page read(Scope scope, Collection<Integer> wanted) {
+    List<T> rows = items.apply(scope);
+    Block[] blocks = new Block[columns.size()];
+    for (int i = 0; i < blocks.length; i++) {
+      Field<T> field = wanted.contains(i) ? fields.get(i) : _ -> null;
+      blocks[i] = Values.block(columns.get(i).type(), rows.stream().map(row -> value(field.of(row))).toList());
+    }
+    return new Page(rows.size(), blocks);
   }
 
   static @Nullable Object value(@Nullable Object plain) {

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.system;
+import java.util.Collection;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,7 +21,7 @@ public final class BuiltInTables {
 
   private static final Map<String, BuiltInTable<?>> TABLES =
       Maps.uniqueIndex(
-          Iterables.concat(SystemTables.all(), PgRoles.all()),
+          Iterables.concat(List.of(SystemTables.all(), RelationLookups.all(), PgRelations.all(), List.of(PgTypes.table()), PgServerTables.all(), InformationSchema.all(), AbsentObjects.all())),
           table -> table.qualifiedName().toString());
 
   private BuiltInTables() {}
@@ -34,7 +35,9 @@ public final class BuiltInTables {
   }
 
   /** The rows of a table, by the name of its source, as the statement's user may see them. */
-  public static Page read(String source, Scope scope) {
-    return requireNonNull(TABLES.get(source)).read(scope);
+  public static Page read(String source, Scope scope, Collection<Integer> columns) { return requireNonNull(TABLES.get(source)).read(scope, columns); }
+
+  static Collection<BuiltInTable<?>> all() {
+    return TABLES.values();
   }
 }

@@ -1,0 +1,66 @@
+package dev.lanternfish.engine.query;
+import java.util.ArrayList;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.engine.catalog.Draft;
+import java.util.HashSet;
+import dev.lanternfish.engine.catalog.Keyspace;
+import java.util.List;
+import dev.lanternfish.plan.logical.Rel;
+import java.util.Set;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+
+/**
+ * What a statement needs done before it runs, noted while it is bound. Binding alone changes
+ * nothing, since it also serves Parse and EXPLAIN.
+ */
+final class BindingEffects {
+  /** The gateways of the models that the statement names. */
+  final Set<String> gateways = new HashSet<>();
+
+  private boolean hasActions;
+  private boolean acting;
+
+  /** Whether a function such as {@code set_config} may have its effect now. */
+  boolean mayAct() {
+    hasActions = true;
+    return acting;
+  }
+
+  /** Returns whether the statement must be bound again, which then performs its actions. */
+  boolean prepare(Scope scope, BoundStatement bound) {
+    if (hasActions) {
+      if (!isListOfConstants(bound)) {
+        throw SqlException.unsupported(
+            "set_config, pg_cancel_backend or pg_terminate_backend outside a plain SELECT list");
+      }
+      acting = true;
+      return true;
+    }
+    var committed = new Draft(scope.services().catalog().cached());
+    for (String gateway : gateways) {
+      // The cluster deals out permits only for the gateways that are committed.
+      if (!committed.contains(Keyspace.GATEWAYS, gateway)) {
+        scope.caller().commitBefore("calling the new gateway \"" + gateway + "\"");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Only there is each action sure to be evaluated, and just once. */
+  private static boolean isListOfConstants(BoundStatement bound) {
+    if (!(bound instanceof BoundStatement.Rows rows)) {
+      return false;
+    }
+    Rel rel = rows.query().rel();
+    List<Term> terms = new ArrayList<>(rows.query().outputs());
+    while (rel instanceof Rel.Compute compute) {
+      compute.assignments().forEach(assignment -> terms.add(assignment.value()));
+      rel = compute.input();
+    }
+    return rel.equals(Rel.ONE_ROW)
+        && terms.stream().allMatch(term -> term instanceof Term.Literal || term instanceof Variable);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.lanternfish.engine.system;
+import dev.lanternfish.sql.CatalogFunction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.type.SqlType;
+
+/** The catalog functions that are SQL expressions over their arguments and the built-in tables. */
+final class CatalogMacros {
+  private static final SqlType OID = SqlType.OID;
+  private static final SqlType TEXT = SqlType.TEXT;
+  private static final SqlType INTEGER = SqlType.INTEGER;
+  private static final SqlType BOOLEAN = SqlType.BOOLEAN;
+  private static final Map<String, CatalogFunction> BY_SIGNATURE = new HashMap<>();
+
+  static {
+    define("format_type", TEXT, PgTypes.formatSql("$1", "$2"), OID, INTEGER);
+    define("regtypeout", TEXT, PgTypes.formatSql("$1", "(-1)"), OID);
+    define("pg_type_is_visible pg_collation_is_visible pg_function_is_visible", BOOLEAN, "$1 IS NOT NULL", OID);
+    define("pg_encoding_to_char", SqlType.NAME, "CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END", INTEGER);
+
+    define("pg_table_is_visible", BOOLEAN, ofRelation("visible"), OID);
+    define("regclassout", TEXT, "coalesce(" + ofRelation("name") + ", $1::text)", OID);
+    define("pg_relation_size pg_table_size pg_total_relation_size", SqlType.BIGINT, ofRelation("bytes"), OID);
+    define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID);
+    define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID, BOOLEAN);
+    define("to_regclass", TEXT, "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = $1)", TEXT);
+    define("regclassin", OID, "(SELECT oid FROM system.relation_spellings WHERE spelling = $1)", TEXT);
+    define("regnamespacein", OID, "(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)", TEXT);
+    define("regnamespaceout", TEXT, "(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1)", OID);
+    define("pg_get_userbyid", SqlType.NAME, "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)", OID);
+    define("obj_description", TEXT, comment("0"), OID);
+    define("obj_description", TEXT, comment("0") , OID, TEXT);
+    define("col_description", TEXT, comment("$2"), OID, INTEGER);
+
+    // Defaults are stored as SQL text already.
+    define("pg_get_expr", TEXT, "$1", TEXT, OID);
+    define("pg_get_expr", TEXT, "$1", TEXT, OID, BOOLEAN);
+
+    // Nothing that these describe exists, and PostgreSQL gives NULL for what does not.
+    define(
+        "pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef"
+            + " pg_get_function_result pg_get_function_arguments pg_get_statisticsobjdef_columns",
+        TEXT,
+        "NULL",
+        OID);
+    define("pg_get_constraintdef pg_get_triggerdef pg_get_ruledef", TEXT, "NULL", OID, BOOLEAN);
+    define("pg_get_indexdef", TEXT, "NULL", OID, INTEGER, BOOLEAN);
+    define("pg_get_serial_sequence", TEXT, "NULL", TEXT, TEXT);
+    define("shobj_description", TEXT, "NULL", OID, TEXT);
+    define("pg_relation_is_publishable", BOOLEAN, "false", OID);
+    define("pg_is_in_recovery", BOOLEAN, "false");
+    define("pg_advisory_unlock_all", TEXT, "''");
+  }
+
+  private CatalogMacros() {}
+
+  static Optional<CatalogFunction> find(String signature) {
+    return Optional.ofNullable(BY_SIGNATURE.get(signature));
+  }
+
+  private static void define(String names, SqlType result, String sql, SqlType... parameters) {
+    for (String name : Splitter.on(' ').split(names)) {
+      BY_SIGNATURE.put(
+          name + "/" + parameters.length, new CatalogFunction.Inlined(List.of(parameters), result, sql));
+    }
+  }
+
+  private static String ofRelation(String column) {
+    return "(SELECT " + column + " FROM system.relations WHERE oid = $1)";
+  }
+
+  private static String comment(String column) {
+    return "(SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = " + column + ")";
+  }
+}

@@ -1,0 +1,40 @@
+package dev.lanternfish.engine.system;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Numbers for the objects that have none of their own, stable for as long as their names are. */
+final class Oids {
+  static final int DATABASE = 16_384;
+  static final int PG_CLASS = 1259;
+  static final int ACCESS_METHOD = 2;
+  static final int DEFAULT_COLLATION = 100;
+
+  private static final int FIRST = 20_000;
+  private static final int RANGE = 1_000_000;
+
+  private Oids() {}
+
+  static int schema(String name) {
+    return switch (name) {
+      case BuiltInTables.PG_CATALOG -> 11;
+      case SchemaEntry.PUBLIC -> 2200;
+      default -> hash(name) & Integer.MAX_VALUE | 1 << 30;
+    };
+  }
+
+  static int role(String name) {
+    return name.equals(Bootstrap.ADMINISTRATOR) ? 10 : schema("role " + name);
+  }
+
+  /** Below the numbers of the relations that users make. */
+  static int builtIn(QualifiedName table) {
+    return table.name().equals("pg_class") ? PG_CLASS : FIRST + Math.floorMod(hash(table.toString()), RANGE);
+  }
+
+  private static int hash(String name) {
+    return Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.lanternfish.engine.system;
+import dev.lanternfish.engine.catalog.Access;
+import java.util.ArrayList;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.core.type.Kind;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.pgwire.WireTypes;
+import static java.util.stream.Collectors.joining;
+
+import dev.lanternfish.engine.system.RelationInfo.Attribute;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+/** The tables of pg_catalog that describe schemas, relations and columns. */
+final class PgRelations {
+  private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
+  private static final Map<Privilege, String> ACL_LETTERS =
+      Map.of(
+          Privilege.SELECT, "r",
+          Privilege.INSERT, "a",
+          Privilege.UPDATE, "w",
+          Privilege.DELETE, "d",
+          Privilege.TRUNCATE, "D",
+          Privilege.USAGE, "U",
+          Privilege.CREATE, "C");
+
+  private record Comment(int relation, int column, String text) {}
+
+  private PgRelations() {}
+
+  static List<BuiltInTable<?>> all() {
+    return List.of(namespaces(), classes(), attributes(), defaults(), descriptions(), tables(), views());
+  }
+
+  static List<SchemaEntry> schemas(Scope scope) {
+    List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
+    BuiltInTables.SCHEMAS.forEach(name -> schemas.add(new SchemaEntry(name, Access.ownedBy(Bootstrap.ADMINISTRATOR))));
+    String temporary = scope.names().temporarySchema();
+    if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
+      schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.user())));
+    }
+    return schemas;
+  }
+
+  private static BuiltInTable<SchemaEntry> namespaces() {
+    return BuiltInTable.inPgCatalog("pg_namespace", PgRelations::schemas)
+        .oid("oid", schema -> Oids.schema(schema.name()))
+        .name("nspname", SchemaEntry::name)
+        .oid("nspowner", schema -> Oids.role(schema.access().owner()))
+        .column("nspacl", TEXTS, schema -> acl(schema.access(), "UC"));
+  }
+
+  private static BuiltInTable<RelationInfo> classes() {
+    return BuiltInTable.inPgCatalog("pg_class", RelationInfo::all)
+        .oid("oid", RelationInfo::oid)
+        .name("relname", RelationInfo::simpleName)
+        .oid("relnamespace", relation -> Oids.schema(relation.schema()))
+        .oid("relowner", relation -> Oids.role(relation.access().owner()))
+        .oid("relam", relation -> relation.isView() ? 0 : Oids.ACCESS_METHOD)
+        .text("relkind", relation -> relation.isView() ? "v" : "r")
+        .text("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
+        .column("relnatts", SqlType.SMALLINT, relation -> relation.columns().size())
+        .column(
+            "reltuples", SqlType.REAL, relation -> (double) (float) relation.stored().map(Table::rows).orElse(-1L))
+        .column("relacl", TEXTS, relation -> acl(relation.access(), "arwdD"))
+        .constant(SqlType.OID, 0, "reltype reloftype relfilenode reltablespace reltoastrelid")
+        .constant(SqlType.INTEGER, 0, "relpages relallvisible")
+        .constant(SqlType.SMALLINT, 0, "relchecks")
+        .constant(
+            SqlType.BOOLEAN,
+            false,
+            "relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity"
+                + " relforcerowsecurity relispartition")
+        .constant(SqlType.BOOLEAN, true, "relispopulated")
+        .constant(SqlType.TEXT, "d", "relreplident")
+        .constant(SqlType.TEXT, null, "relpartbound")
+        .constant(TEXTS, null, "reloptions");
+  }
+
+  /** In the text form of PostgreSQL's aclitem, and NULL where nothing has been granted. */
+  private static @Nullable List<String> acl(Access access, String ofOwner) {
+    if (access.grants().isEmpty()) {
+      return null;
+    }
+    List<String> items = new ArrayList<>(List.of(access.owner() + "=" + ofOwner + "/" + access.owner()));
+    access
+        .grants()
+        .forEach(
+            (role, privileges) ->
+                items.add(
+                    "%s=%s/%s"
+                        .formatted(
+                            role.equals(Access.PUBLIC) ? "" : role,
+                            privileges.stream().sorted().map(ACL_LETTERS::get).collect(joining()),
+                            access.owner())));
+    return items;
+  }
+
+  private static List<Attribute> attributes(Scope scope) {
+    return RelationInfo.attributes(RelationInfo.all(scope));
+  }
+
+  private static BuiltInTable<Attribute> attributes() {
+    return BuiltInTable.inPgCatalog("pg_attribute", PgRelations::attributes)
+        .oid("attrelid", attribute -> attribute.relation().oid())
+        .name("attname", attribute -> attribute.column().name())
+        .oid("atttypid", attribute -> attribute.type().oid())
+        .column("attlen", SqlType.SMALLINT, attribute -> WireTypes.length(attribute.type()))
+        .column("attnum", SqlType.SMALLINT, Attribute::number)
+        .integer("attndims", attribute -> attribute.type().kind() == Kind.ARRAY ? 1 : 0)
+        .integer("atttypmod", attribute -> WireTypes.modifier(attribute.type()))
+        .bool("attnotnull", attribute -> attribute.column().notNull())
+        .bool("atthasdef", attribute -> attribute.column().defaultSql() != null)
+        .text("attstorage", attribute -> WireTypes.length(attribute.type()) < 0 ? "x" : "p")
+        .oid("attcollation", attribute -> PgTypes.collation(attribute.type()))
+        .constant(SqlType.INTEGER, -1, "attstattarget")
+        .constant(SqlType.INTEGER, 0, "attinhcount")
+        .constant(SqlType.TEXT, "", "attidentity attgenerated attcompression")
+        .constant(SqlType.BOOLEAN, false, "attisdropped atthasmissing")
+        .constant(SqlType.BOOLEAN, true, "attislocal")
+        .constant(TEXTS, null, "attacl attoptions attfdwoptions");
+  }
+
+  private static BuiltInTable<Attribute> defaults() {
+    return BuiltInTable.inPgCatalog(
+            "pg_attrdef",
+            scope -> attributes(scope).stream().filter(each -> each.column().defaultSql() != null).toList())
+        .oid("adrelid", attribute -> attribute.relation().oid())
+        .column("adnum", SqlType.SMALLINT, Attribute::number)
+        .text("adbin", attribute -> attribute.column().defaultSql());
+  }
+
+  private static BuiltInTable<Comment> descriptions() {
+    return BuiltInTable.inPgCatalog("pg_description", PgRelations::comments)
+        .oid("objoid", Comment::relation)
+        .constant(SqlType.OID, Oids.PG_CLASS, "classoid")
+        .integer("objsubid", Comment::column)
+        .text("description", Comment::text);
+  }
+
+  private static List<Comment> comments(Scope scope) {
+    List<Comment> comments = new ArrayList<>();
+    for (RelationInfo relation : RelationInfo.where(scope, each -> !each.comments().isEmpty())) {
+      List<String> columns = Lists.transform(relation.columns(), ColumnDefinition::name);
+      relation
+          .comments()
+          .forEach((column, text) -> comments.add(new Comment(relation.oid(), columns.indexOf(column) + 1, text)));
+    }
+    return comments;
+  }
+
+  private static BuiltInTable<RelationInfo> tables() {
+    return BuiltInTable.inPgCatalog("pg_tables", scope -> RelationInfo.where(scope, each -> !each.isView()))
+        .name("schemaname", RelationInfo::schema)
+        .name("tablename", RelationInfo::simpleName)
+        .name("tableowner", relation -> relation.access().owner())
+        .constant(SqlType.NAME, null, "tablespace")
+        .constant(SqlType.BOOLEAN, false, "hasindexes hasrules hastriggers rowsecurity");
+  }
+
+  private static BuiltInTable<RelationInfo> views() {
+    return BuiltInTable.inPgCatalog("pg_views", scope -> RelationInfo.where(scope, RelationInfo::isView))
+        .name("schemaname", RelationInfo::schema)
+        .name("viewname", RelationInfo::simpleName)
+        .name("viewowner", relation -> relation.access().owner())
+        .text("definition", RelationInfo::viewSql);
+  }
+}

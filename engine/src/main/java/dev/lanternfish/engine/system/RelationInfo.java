@@ -1,0 +1,116 @@
+package dev.lanternfish.engine.system;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.sql.statement.AccessStatement;
+import java.util.ArrayList;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import java.util.Comparator;
+import java.util.HashMap;
+import dev.lanternfish.engine.catalog.Keyspace;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.query.Scope;
+import java.util.Set;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.StatementCatalog;
+import java.util.stream.Stream;
+import dev.lanternfish.tables.Table;
+import static java.util.Objects.requireNonNull;
+
+/** A table or view, built in or not, as the catalogs describe it. */
+record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry entry) {
+  /** One of a relation's columns, numbered from 1. */
+  record Attribute(RelationInfo relation, int number, ColumnDefinition column) {
+    SqlType type() {
+      return column.type();
+    }
+  }
+
+  /** Leaves out other sessions' temporary relations. */
+  static List<RelationInfo> all(Scope scope) {
+    String temporary = scope.names().temporarySchema();
+    return Stream.concat(
+            BuiltInTables.all().stream().map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
+            scope.catalog().list(Keyspace.RELATIONS).stream()
+                .filter(entry -> !entry.temporary() || entry.schema().equals(temporary))
+                .map(entry -> new RelationInfo(scope, entry.qualifiedName(), entry)))
+        .toList();
+  }
+
+  static List<RelationInfo> where(Scope scope, Predicate<RelationInfo> condition) {
+    return all(scope).stream().filter(condition).toList();
+  }
+
+  /** The relations that a bare name finds. */
+  static List<RelationInfo> visible(Scope scope) {
+    List<String> path = scope.names().visibleSchemas();
+    Map<String, RelationInfo> byName = new HashMap<>();
+    where(scope, relation -> path.contains(relation.schema())).stream()
+        .sorted(Comparator.comparingInt(relation -> path.indexOf(relation.schema())))
+        .forEach(relation -> byName.putIfAbsent(relation.simpleName(), relation));
+    return List.copyOf(byName.values());
+  }
+
+  static List<Attribute> attributes(List<RelationInfo> relations) {
+    List<Attribute> attributes = new ArrayList<>();
+    for (RelationInfo relation : relations) {
+      int number = 1;
+      for (ColumnDefinition column : relation.columns()) {
+        attributes.add(new Attribute(relation, number++, column));
+      }
+    }
+    return attributes;
+  }
+
+  int oid() {
+    return entry == null ? Oids.builtIn(name) : entry.oid();
+  }
+
+  String schema() {
+    return requireNonNull(name.schema());
+  }
+
+  String simpleName() {
+    return name.name();
+  }
+
+  Access access() {
+    return entry == null
+        ? Access.ownedBy(Bootstrap.ADMINISTRATOR).grant(Access.PUBLIC, Set.of(AccessStatement.Privilege.SELECT))
+        : entry.access();
+  }
+
+  boolean isView() {
+    return viewSql() != null;
+  }
+
+  boolean isTemporary() {
+    return entry != null && entry.temporary();
+  }
+
+  @Nullable String viewSql() {
+    return entry != null && entry.body() instanceof RelationEntry.View view ? view.sql() : null;
+  }
+
+  Map<String, String> comments() {
+    return entry == null ? Map.of() : entry.comments();
+  }
+
+  /** Reads the table's metadata from the store, as {@link #columns} does. */
+  Optional<Table> stored() {
+    return Optional.ofNullable(entry)
+        .filter(relation -> relation.body() instanceof RelationEntry.Stored)
+        .map(scope.transaction()::table);
+  }
+
+  List<ColumnDefinition> columns() {
+    return entry == null
+        ? BuiltInTables.find(name).orElseThrow().source().columns().stream().map(ColumnDefinition::of).toList()
+        : StatementCatalog.columns(scope, entry);
+  }
+}
