@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 public final class RacingCheck {
   private static final int KEYS = 8;
-  private static final int RACERS = 4;
+  static final int RACERS = 4;
 
   private RacingCheck() {}
 

@@ -1,7 +1,6 @@
 package dev.lanternfish.tables;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -9,6 +8,7 @@ import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.files.ParquetScanner;
+import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableScanner;
@@ -17,6 +17,7 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final MetadataFiles metadata;
   private final TableScanner tableScanner;
   private final ParquetScanner parquetScanner;
+  private final TextScanner textScanner;
 
   /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
   public Storage(ObjectStore store, S3Settings s3) {
@@ -39,6 +41,7 @@ public final class Storage implements Scanner, AutoCloseable {
     Estimator estimator = new Estimator(parquet);
     tableScanner = new TableScanner(metadata, parquet, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
+    textScanner = new TextScanner(locations);
   }
 
   @Override
@@ -64,16 +67,20 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Finds the files and columns of read_parquet, read_csv, read_json or read_iceberg. */
   public ScanSource files(String format, String path, Map<String, String> options, ZoneId zone) {
-    if (!options.isEmpty()) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "read_" + format + " takes no options");
-    }
-    if (format.equals("iceberg")) {
-      return ExternalTables.open(locations, metadata, path);
-    }
-    List<ScanSource.File> files = locations.resolve(path).expand();
-    return new ScanSource.Files(
-        path, parquetScanner.columns(files), ScanSource.Format.PARQUET, files, Map.of());
+    TextOptions given = new TextOptions(options, zone);
+    return switch (format) {
+      case "csv" -> textScanner.describe(ScanSource.Format.CSV, path, given);
+      case "json" -> textScanner.describe(ScanSource.Format.JSON, path, given);
+      case "parquet" -> {
+        given.allowing();
+        yield parquetScanner.describe(path, locations.resolve(path).expand());
+      }
+      case "iceberg" -> {
+        given.allowing();
+        yield ExternalTables.open(locations, metadata, path);
+      }
+      default -> throw SqlException.unsupported("read_" + format);
+    };
   }
 
   /** Opens a file on this node or on S3, for COPY FROM. */
@@ -104,7 +111,8 @@ public final class Storage implements Scanner, AutoCloseable {
   private Scanner scanner(Scan scan) {
     return switch (scan.source()) {
       case ScanSource.Table _ -> tableScanner;
-      case ScanSource.Files _ -> parquetScanner;
+      case ScanSource.Files files ->
+          files.format() == ScanSource.Format.PARQUET ? parquetScanner : textScanner;
       case ScanSource.Coordinator rows ->
           throw new IllegalArgumentException(rows.name() + " is not stored");
     };

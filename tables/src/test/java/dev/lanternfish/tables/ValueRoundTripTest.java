@@ -44,8 +44,8 @@ class ValueRoundTripTest {
       case SMALLINT -> row(-32768L, 32767L);
       case INTEGER -> row((long) Integer.MIN_VALUE, (long) Integer.MAX_VALUE);
       case OID -> row(0L, 4294967295L);
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ, DATE ->
-          row(Long.MIN_VALUE, -719162L, 0L, Long.MAX_VALUE);
+      case DATE -> row(-2_440_588L, 0L, 2_145_042_905L);
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> row(Long.MIN_VALUE, -719162L, 0L, Long.MAX_VALUE);
       case TIME -> row(0L, 86_400_000_000L);
       case REAL, DOUBLE -> row((double) 0.1f, -0.0, Double.NaN, Double.NEGATIVE_INFINITY);
       case NUMERIC -> row(new BigDecimal("1.50"), new BigDecimal("-" + "7".repeat(60) + ".001"));

@@ -1,26 +1,179 @@
 package dev.lanternfish.tables.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.text.EscapedLines;
+import dev.lanternfish.tables.text.Line;
+import dev.lanternfish.tables.text.LinePages;
+import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.Lookahead;
+import dev.lanternfish.tables.text.TextOptions;
+import io.trino.spi.connector.SourcePage;
 import java.io.InputStream;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The text and csv formats of COPY. */
+/**
+ * The text and csv formats of COPY. What PostgreSQL loads gives the same rows here, or an error
+ * where its reading is likely a mistake. Some files that it refuses load too.
+ */
 public final class CopyFormat {
-  /** Checks COPY's options, whose names are in lower case. A bare option's value is "true". */
-  public static CopyFormat of(Map<String, String> options, ZoneId zone) {
-    throw SqlException.unsupported("storage, as yet,");
+  private static final List<String> UNSUPPORTED =
+      List.of("default", "on_error", "reject_limit", "log_verbosity");
+
+  private final TextOptions options;
+  private final boolean csv;
+
+  private CopyFormat(TextOptions options, boolean csv) {
+    this.options = options;
+    this.csv = csv;
   }
 
-  /** Reads lazily. An error names the line, the column and the cause. */
+  /** Checks COPY's options, whose names are in lower case. A bare option's value is "true". */
+  public static CopyFormat of(Map<String, String> values, ZoneId zone) {
+    TextOptions options = new TextOptions(values, zone);
+    UNSUPPORTED.stream()
+        .filter(options::has)
+        .findFirst()
+        .ifPresent(
+            name -> {
+              throw SqlException.unsupported("COPY's option " + name);
+            });
+    CopyFormat format =
+        switch (options.text("format", "text").toLowerCase(Locale.ROOT)) {
+          case "text" ->
+              new CopyFormat(
+                  options.allowing(
+                      "format", "delimiter", "null", "header", "encoding", "freeze", "date_order"),
+                  false);
+          case "csv" ->
+              new CopyFormat(
+                  options.allowing(
+                      "format",
+                      "delimiter",
+                      "null",
+                      "header",
+                      "encoding",
+                      "freeze",
+                      "date_order",
+                      "quote",
+                      "escape",
+                      "force_quote",
+                      "force_null",
+                      "force_not_null"),
+                  true);
+          case "binary" -> throw SqlException.unsupported("COPY's binary format");
+          default -> throw TextOptions.invalid("format", "must be text or csv");
+        };
+    format.check();
+    return format;
+  }
+
+  private void check() {
+    if (options.character("escape", quote()) != quote()) {
+      throw SqlException.unsupported("a COPY escape other than the quote");
+    }
+    String reserved = nullText() + (csv ? quote() : "\\.abcdefghijklmnopqrstuvwxyz0123456789");
+    if (reserved.indexOf(delimiter()) >= 0) {
+      throw TextOptions.invalid(
+          "delimiter", "cannot be told from the quote, an escape or the text of NULL");
+    }
+    options.charset();
+    hasHeader();
+  }
+
+  /** Reads lazily, and leaves the input open. An error names the line, the column and the cause. */
   public PageSource reader(InputStream input, List<Column> columns) {
-    throw SqlException.unsupported("storage, as yet,");
+    Supplier<LinePages> pages =
+        Suppliers.memoize(
+            () ->
+                new LinePages(
+                    dataLines(input, columns),
+                    columns,
+                    IntStream.range(0, columns.size()).boxed().toList(),
+                    options));
+    return new PageSource() {
+      @Override
+      public @Nullable SourcePage next() {
+        return pages.get().next();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   public CopyWriter writer(List<Column> columns) {
-    throw SqlException.unsupported("storage, as yet,");
+    if (!options.charset().equals(UTF_8)) {
+      throw SqlException.unsupported("COPY TO in an encoding other than UTF8");
+    }
+    return new CopyWriter(this, columns, options.zone());
+  }
+
+  private Lines dataLines(InputStream input, List<Column> columns) {
+    Lines lines =
+        csv
+            ? new CopyCsv(input, options, this, columns)
+            : new EscapedLines(options.decode(input), delimiter(), nullText());
+    if (hasHeader()) {
+      lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader());
+    }
+    // Where a row has one column, an empty line is a row.
+    return columns.size() > 1 ? lines.without(Line::isBlank) : lines;
+  }
+
+  boolean isCsv() {
+    return csv;
+  }
+
+  char delimiter() {
+    return options.character("delimiter", csv ? ',' : '\t');
+  }
+
+  char quote() {
+    return options.character("quote", '"');
+  }
+
+  String nullText() {
+    return options.text("null", csv ? "" : "\\N");
+  }
+
+  boolean hasHeader() {
+    return mustMatchHeader() || options.flag("header", false);
+  }
+
+  private boolean mustMatchHeader() {
+    return options.text("header", "").equalsIgnoreCase("match");
+  }
+
+  /** The positions of the columns that an option lists. */
+  Set<Integer> listed(String option, List<Column> columns) {
+    List<String> all = Lists.transform(columns, Column::name);
+    String list = options.text(option, "");
+    Set<Integer> positions = new HashSet<>();
+    for (String name :
+        list.equals("*") ? all : Splitter.on(',').omitEmptyStrings().splitToList(list)) {
+      if (!all.contains(name)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            option + " column \"" + name + "\" not referenced by COPY");
+      }
+      positions.add(all.indexOf(name));
+    }
+    return positions;
   }
 }

@@ -1,2 +1,2 @@
-/** Delimited text, as COPY and read_csv take it. */
+/** The text and csv formats of COPY. */
 package dev.lanternfish.tables.copy;

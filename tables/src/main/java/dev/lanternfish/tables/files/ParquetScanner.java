@@ -40,8 +40,8 @@ public final class ParquetScanner implements Scanner {
     this.estimator = estimator;
   }
 
-  /** Every column of any of the files, in a type that holds the values of all. */
-  public List<Column> columns(List<ScanSource.File> files) {
+  /** Takes every column of any of the files, in a type that holds the values of all. */
+  public ScanSource.Files describe(String path, List<ScanSource.File> files) {
     List<List<Column>> perFile = eachFile(files, file -> parquet.footer(file).sqlColumns());
     Map<String, Column> columns = new LinkedHashMap<>();
     for (int i = 0; i < files.size(); i++) {
@@ -52,7 +52,8 @@ public final class ParquetScanner implements Scanner {
               column ->
                   columns.merge(column.name(), column, (known, next) -> wider(known, next, uri)));
     }
-    return List.copyOf(columns.values());
+    return new ScanSource.Files(
+        path, List.copyOf(columns.values()), ScanSource.Format.PARQUET, files, Map.of());
   }
 
   private static Column wider(Column known, Column next, String uri) {

@@ -74,16 +74,12 @@ interface BlockConversion {
     };
   }
 
-  /** Days as ints to longs. The ends of an int stand for the infinite dates. */
+  /** Days as ints to longs. */
   static Block widenDates(Block block) {
     IntArrayBlock days = (IntArrayBlock) block.getUnderlyingValueBlock();
     long[] values = new long[block.getPositionCount()];
     for (int i = 0; i < values.length; i++) {
-      int day = days.getInt(block.getUnderlyingValuePosition(i));
-      values[i] =
-          day == Integer.MAX_VALUE
-              ? Long.MAX_VALUE
-              : day <= -Integer.MAX_VALUE ? Long.MIN_VALUE : day;
+      values[i] = days.getInt(block.getUnderlyingValuePosition(i));
     }
     return new LongArrayBlock(values.length, validity(block), values);
   }

@@ -103,7 +103,7 @@ record Encoding(
     return new Encoding(
         Types.optional(PrimitiveTypeName.INT32).as(annotation),
         IntegerType.INTEGER,
-        BlockConversion.eachLong(BIGINT, IntegerType.INTEGER, IcebergTypes::saturate));
+        BlockConversion.eachLong(BIGINT, IntegerType.INTEGER, Math::toIntExact));
   }
 
   private static Encoding decimal(int precision, int scale) {

@@ -97,14 +97,9 @@ public final class IcebergTypes {
   /** A value of an ordered type, from the form of {@link Values} to Iceberg's. */
   public static Object value(SqlType type, Object value) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, DATE -> Integer.valueOf(saturate((Long) value));
+      case SMALLINT, INTEGER, DATE -> Integer.valueOf(Math.toIntExact((Long) value));
       case NUMERIC -> ((BigDecimal) value).setScale(type.scale(), RoundingMode.HALF_UP);
       default -> value;
     };
-  }
-
-  /** Only the infinite dates lie outside an int, and they are stored as its ends. */
-  public static int saturate(long value) {
-    return Math.clamp(value, Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 }

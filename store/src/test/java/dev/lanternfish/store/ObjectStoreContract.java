@@ -1,0 +1,123 @@
+package dev.lanternfish.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What every store must do. */
+abstract class ObjectStoreContract {
+  private static final byte[] ONE = {1};
+  private static final byte[] TWO = {2, 2};
+
+  private ObjectStore store;
+
+  abstract ObjectStore emptyStore();
+
+  @BeforeEach
+  void open() {
+    store = emptyStore();
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void anObjectIsPutReplacedAndDeleted() {
+    assertThat(store.get("a/b c+é")).isEmpty();
+    store.put("a/b c+é", ONE);
+    store.put("a/b c+é", TWO);
+    assertThat(store.get("a/b c+é")).hasValue(TWO);
+    assertThat(store.stat("a/b c+é").orElseThrow().size()).isEqualTo(2);
+    assertThat(store.stat("a")).isEmpty();
+    store.delete("a/b c+é");
+    store.delete("a/b c+é");
+    assertThat(store.stat("a/b c+é")).isEmpty();
+  }
+
+  @Test
+  void aUriIsThatOfTheStoreAndThenTheKey() {
+    assertThat(store.uri("a/b")).endsWith("/a/b").isEqualTo(store.uri("") + "a/b");
+  }
+
+  @Test
+  void putIfAbsentKeepsTheFirstContent() {
+    assertThat(store.putIfAbsent("key", ONE)).isTrue();
+    assertThat(store.putIfAbsent("key", TWO)).isFalse();
+    assertThat(store.get("key")).hasValue(ONE);
+  }
+
+  @Test
+  void aListingIsByPrefixAndInOrder() {
+    List.of("log/2", "log/10", "log/deep/1", "logs", "other").forEach(key -> store.put(key, ONE));
+    assertThat(store.list("log/"))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactly("log/10", "log/2", "log/deep/1");
+    assertThat(store.list("log")).hasSize(4);
+    assertThat(store.list("log/d")).hasSize(1);
+    assertThat(store.list("none/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 11 << 20})
+  void anUploadAppearsWholeOrNotAtAll(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    try (ObjectStore.Upload kept = store.create("kept");
+        ObjectStore.Upload dropped = store.create("dropped")) {
+      kept.write(content, 0, 7);
+      kept.write(content, 7, size - 7);
+      dropped.write(content, 0, size);
+      assertThat(store.list("")).isEmpty();
+      kept.finish();
+    }
+    assertThat(store.list("")).extracting(ObjectStore.Listed::key).containsExactly("kept");
+    byte[] read = new byte[size];
+    try (ObjectStore.Reader reader = store.open("kept")) {
+      reader.readFully(50, read, 50, size - 50);
+      reader.readFully(0, read, 0, 50);
+    }
+    assertThat(Arrays.mismatch(read, content)).isEqualTo(-1);
+  }
+
+  @Test
+  void readingAMissingObjectNamesIt() {
+    assertThatThrownBy(() -> store.open("absent").readFully(0, new byte[1], 0, 1))
+        .isInstanceOf(StoreException.class)
+        .hasMessageContaining("absent\" does not exist");
+  }
+
+  @Test
+  void itPassesTheRacingCheckWhichLeavesNothingBehind() {
+    RacingCheck.verify(store);
+    assertThat(store.list("")).isEmpty();
+  }
+
+  @Test
+  void racingCatalogsLoseNoIncrement() {
+    List<Catalog> catalogs = List.of(new Catalog(store), new Catalog(store), new Catalog(store));
+    try (ExecutorService threads = Executors.newFixedThreadPool(12)) {
+      for (int i = 0; i < 120; i++) {
+        Catalog catalog = catalogs.get(i % catalogs.size());
+        threads.execute(
+            () ->
+                catalog.commit(
+                    newest -> Change.NONE.put("n", newest.get("n", Integer.class).orElse(0) + 1)));
+      }
+    }
+    assertThat(new Catalog(store).snapshot().get("n", Integer.class)).hasValue(120);
+  }
+}

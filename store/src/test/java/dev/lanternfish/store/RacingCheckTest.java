@@ -1,0 +1,46 @@
+package dev.lanternfish.store;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
+import org.junit.jupiter.api.Test;
+
+class RacingCheckTest {
+  @Test
+  void aStoreThatIgnoresTheConditionIsRefused() {
+    assertRefused(
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            put(key, content);
+            return true;
+          }
+        });
+  }
+
+  @Test
+  void aStoreThatLooksBeforeItWritesIsRefused() {
+    Map<String, Phaser> races = new ConcurrentHashMap<>();
+    assertRefused(
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            boolean absent = stat(key).isEmpty();
+            races.computeIfAbsent(key, _ -> new Phaser(RacingCheck.RACERS)).arriveAndAwaitAdvance();
+            if (absent) {
+              put(key, content);
+            }
+            return absent;
+          }
+        });
+  }
+
+  private static void assertRefused(ObjectStore store) {
+    assertThatThrownBy(() -> RacingCheck.verify(store))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("would lose commits");
+  }
+}

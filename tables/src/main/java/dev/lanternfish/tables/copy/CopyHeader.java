@@ -1,0 +1,49 @@
+package dev.lanternfish.tables.copy;
+
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.tables.text.Line;
+import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.Lookahead;
+import java.util.List;
+
+/** Finds the header of a COPY's input, which a title or empty rows may come before. */
+final class CopyHeader {
+  private CopyHeader() {}
+
+  static Lines skip(Lookahead lines, List<Column> columns, boolean mustMatch) {
+    List<Line> sample = lines.sample();
+    if (sample.isEmpty()) {
+      return lines;
+    }
+    List<String> names = columns.stream().map(column -> Line.name(column.name())).toList();
+    boolean oneColumn = columns.size() == 1;
+    Line header =
+        sample.stream()
+            .filter(line -> oneColumn || !line.isTitle())
+            .findFirst()
+            .orElse(sample.getFirst());
+    if (!header.names().equals(names)) {
+      String expected = String.join(", ", names);
+      if (header.fields().size() == names.size() && header.names().containsAll(names)) {
+        throw Line.malformed(
+            header.number(),
+            "the header has the columns in another order; list them after the table's name: ("
+                + String.join(", ", header.names())
+                + ")");
+      }
+      if (mustMatch) {
+        throw Line.malformed(header.number(), "the header does not match the columns " + expected);
+      }
+      if (!header.equals(sample.getFirst())) {
+        throw Line.malformed(
+            1,
+            "this may be the header or a title above it, and line "
+                + header.number()
+                + " does not name the columns "
+                + expected);
+      }
+    }
+    lines.skipThrough(header.number());
+    return lines;
+  }
+}

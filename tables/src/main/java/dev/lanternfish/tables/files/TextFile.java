@@ -1,0 +1,16 @@
+package dev.lanternfish.tables.files;
+
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.TypeGuess;
+import java.util.List;
+import java.util.Map;
+
+/** One open file of read_csv or read_json. */
+sealed interface TextFile permits CsvFile, JsonFile {
+  /** Adds what up to {@code rows} rows show to the guesses, by column name, and counts the rows. */
+  long sample(Map<String, TypeGuess> guesses, long rows);
+
+  /** The rows, each with a field for each of the columns. */
+  Lines lines(List<Column> columns);
+}

@@ -1,0 +1,82 @@
+package dev.lanternfish.tables.text;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Values;
+import io.trino.spi.PageBuilder;
+import io.trino.spi.connector.SourcePage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns lines, which have a field for each column, into pages. */
+public final class LinePages {
+  private static final int PAGE_ROWS = 8192;
+
+  private final Lookahead lines;
+  private final List<Column> columns;
+  private final List<Integer> wanted;
+  private final List<FieldParser> parsers = new ArrayList<>();
+  private final PageBuilder page;
+
+  /** Only the wanted columns are parsed, and the pages hold them in that order. */
+  public LinePages(Lines lines, List<Column> columns, List<Integer> wanted, TextOptions options) {
+    this.lines = new Lookahead(lines);
+    this.columns = columns;
+    this.wanted = wanted;
+    List<Line> sample = this.lines.sample();
+    for (int position : wanted) {
+      List<String> fields =
+          sample.stream()
+              .filter(line -> position < line.fields().size())
+              .map(line -> line.fields().get(position))
+              .filter(Objects::nonNull)
+              .toList();
+      parsers.add(new FieldParser(columns.get(position).type(), options, fields));
+    }
+    page =
+        new PageBuilder(
+            wanted.stream().map(position -> columns.get(position).type().blockType()).toList());
+  }
+
+  /** Null at the end. */
+  public @Nullable SourcePage next() {
+    page.reset();
+    while (!page.isFull() && page.getPositionCount() < PAGE_ROWS) {
+      Line line = lines.next();
+      if (line == null) {
+        break;
+      }
+      append(line);
+    }
+    return page.isEmpty() ? null : SourcePage.create(page.build());
+  }
+
+  private void append(Line line) {
+    List<@Nullable String> fields = line.fields();
+    if (fields.size() != columns.size()) {
+      throw Line.malformed(
+          line.number(),
+          fields.size() < columns.size()
+              ? "missing data for column \"" + columns.get(fields.size()).name() + "\""
+              : "extra data after last expected column \"" + columns.getLast().name() + "\"");
+    }
+    page.declarePosition();
+    for (int channel = 0; channel < wanted.size(); channel++) {
+      Column column = columns.get(wanted.get(channel));
+      String field = fields.get(wanted.get(channel));
+      try {
+        Values.write(
+            column.type(),
+            page.getBlockBuilder(channel),
+            field == null ? null : parsers.get(channel).parse(field));
+      } catch (SqlException e) {
+        throw new SqlException(
+            e.state(),
+            "line " + line.number() + ", column \"" + column.name() + "\": " + e.getMessage(),
+            e);
+      }
+    }
+  }
+}

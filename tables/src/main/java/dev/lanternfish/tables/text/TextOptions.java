@@ -1,0 +1,118 @@
+package dev.lanternfish.tables.text;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** The options of COPY, read_csv or read_json. Names are in lower case. */
+public record TextOptions(Map<String, String> values, ZoneId zone) {
+  /**
+   * Stands for bytes that are not valid in the encoding, so that the error can name their field.
+   */
+  static final char UNDECODABLE = 0;
+
+  public TextOptions allowing(String... names) {
+    for (String name : values.keySet()) {
+      if (!List.of(names).contains(name)) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "option \""
+                + name
+                + "\" not recognized; "
+                + (names.length == 0
+                    ? "none applies here"
+                    : "those that apply here are " + String.join(", ", names)));
+      }
+    }
+    return this;
+  }
+
+  public boolean has(String name) {
+    return values.containsKey(name);
+  }
+
+  public String text(String name, String otherwise) {
+    return values.getOrDefault(name, otherwise);
+  }
+
+  public boolean flag(String name, boolean otherwise) {
+    return (Boolean) parse(name, SqlType.BOOLEAN, otherwise);
+  }
+
+  public long count(String name, long otherwise) {
+    long count = (Long) parse(name, SqlType.BIGINT, otherwise);
+    if (count < 0) {
+      throw invalid(name, "must not be negative");
+    }
+    return count;
+  }
+
+  public char character(String name, char otherwise) {
+    String text = text(name, String.valueOf(otherwise)).replace("\\t", "\t");
+    if (!text.matches("[\\x01-\\x7f&&[^\\r\\n]]")) {
+      throw invalid(name, "must be a single one-byte character, and no line break");
+    }
+    return text.charAt(0);
+  }
+
+  public Charset charset() {
+    try {
+      return Charset.forName(
+          text("encoding", "UTF8").replaceFirst("(?i)^win(\\d+)$", "windows-$1"));
+    } catch (IllegalArgumentException e) {
+      throw invalid("encoding", "is not a known encoding");
+    }
+  }
+
+  /** Decodes by the byte-order mark if there is one, and else by the {@code encoding} option. */
+  public Reader decode(InputStream input) {
+    try {
+      BOMInputStream marked =
+          BOMInputStream.builder()
+              .setInputStream(input)
+              .setByteOrderMarks(
+                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .get();
+      Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : charset();
+      return new InputStreamReader(
+          marked,
+          charset
+              .newDecoder()
+              .onMalformedInput(CodingErrorAction.REPLACE)
+              .onUnmappableCharacter(CodingErrorAction.REPLACE)
+              .replaceWith(String.valueOf(UNDECODABLE)));
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  public static SqlException invalid(String name, String problem) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, "option \"" + name + "\" " + problem);
+  }
+
+  public static SqlException unreadable(IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR, "could not read the input: " + cause.getMessage(), cause);
+  }
+
+  private Object parse(String name, SqlType type, Object otherwise) {
+    String text = values.get(name);
+    try {
+      return text == null ? otherwise : TextFormat.parse(type, text, zone);
+    } catch (SqlException e) {
+      throw invalid(name, "must be a " + type);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.lanternfish.tables.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.tables.schema.IcebergTypes;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The narrowest type that holds all the values of a column seen so far, and loses nothing of them.
+ */
+public final class TypeGuess {
+  /** A leading zero or plus marks a code or a phone number, which a number would not keep. */
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(?:0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
+  private static final Pattern MAY_BE_DATE =
+      Pattern.compile("(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}");
+  private static final Pattern ZONE =
+      Pattern.compile(".*:\\d\\d(?:\\.\\d+)? *(?:[-+]\\d.*|(?![AaPp][Mm]$)[A-Za-z].*)");
+  private static final int BIGINT_DIGITS = 18;
+  private static final int MAX_DATE_LENGTH = 48;
+  private static final List<List<SqlType>> WIDENINGS =
+      List.of(
+          List.of(SqlType.BIGINT, SqlType.NUMERIC),
+          List.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ));
+
+  private @Nullable SqlType type;
+
+  public SqlType type() {
+    return type == null ? SqlType.TEXT : type;
+  }
+
+  public void addField(@Nullable String field) {
+    if (field != null && !field.isEmpty() && !SqlType.TEXT.equals(type)) {
+      add(ofField(field), SqlType.TEXT);
+    }
+  }
+
+  /** Strings of any form mix into text, and other JSON values into jsonb. */
+  public void addJson(JsonNode value) {
+    if (value.isTextual() && (type == null || isString(type))) {
+      add(SqlType.TEXT.equals(type) ? SqlType.TEXT : ofString(value.textValue()), SqlType.TEXT);
+    } else if (value.isNumber()) {
+      add(
+          value.isIntegralNumber() && value.canConvertToLong() ? SqlType.BIGINT : SqlType.NUMERIC,
+          SqlType.JSONB);
+    } else if (!value.isNull()) {
+      add(value.isBoolean() ? SqlType.BOOLEAN : SqlType.JSONB, SqlType.JSONB);
+    }
+  }
+
+  public static SqlType ofField(String field) {
+    String text = field.strip();
+    Matcher number = NUMBER.matcher(text);
+    if (number.matches()) {
+      boolean whole = number.group(1) == null && number.group(2) == null;
+      return whole && text.length() <= BIGINT_DIGITS ? SqlType.BIGINT : SqlType.NUMERIC;
+    }
+    if (FieldParser.DECIMAL_COMMA.matcher(text).matches()) {
+      return SqlType.NUMERIC;
+    }
+    return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
+        ? SqlType.BOOLEAN
+        : ofString(text);
+  }
+
+  private static SqlType ofString(String text) {
+    SqlType type =
+        !text.contains(":") ? SqlType.DATE : IcebergTypes.timestamp(ZONE.matcher(text).matches());
+    Matcher yearLast = FieldParser.YEAR_LAST.matcher(text);
+    // Whether day or month comes first is for the reader to settle, or to refuse.
+    String date =
+        yearLast.matches() && (text.contains("/") || yearLast.group(3).length() == 4)
+            ? "2000-01-01" + yearLast.group(4)
+            : text;
+    if (text.length() > MAX_DATE_LENGTH || !MAY_BE_DATE.matcher(date).matches()) {
+      return SqlType.TEXT;
+    }
+    try {
+      TextFormat.parse(type, date, ZoneOffset.UTC);
+      return type;
+    } catch (SqlException e) {
+      return SqlType.TEXT;
+    }
+  }
+
+  private static boolean isString(SqlType type) {
+    return type.equals(SqlType.TEXT) || WIDENINGS.getLast().contains(type);
+  }
+
+  private void add(SqlType seen, SqlType mixture) {
+    SqlType known = type == null ? seen : type;
+    type =
+        known.equals(seen)
+            ? seen
+            : WIDENINGS.stream()
+                .filter(family -> family.contains(known) && family.contains(seen))
+                .map(family -> family.get(Math.max(family.indexOf(known), family.indexOf(seen))))
+                .findFirst()
+                .orElse(mixture);
+  }
+}

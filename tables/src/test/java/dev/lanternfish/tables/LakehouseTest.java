@@ -1,0 +1,137 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LakehouseTest {
+  private static final List<TableColumn> COLUMNS =
+      List.of(column("id", SqlType.BIGINT), column("word", SqlType.TEXT));
+
+  @TempDir Path directory;
+  private ObjectStore store;
+  private Warehouse warehouse;
+
+  @BeforeEach
+  void open() {
+    store = new DirectoryStore(directory);
+    warehouse = new Warehouse(store);
+  }
+
+  @Test
+  void pyicebergReadsOurTableThroughTheRestCatalog() throws Exception {
+    warehouse.create(
+        "month(at)",
+        column("id", SqlType.BIGINT),
+        column("at", SqlType.TIMESTAMP),
+        column("tags", SqlType.arrayOf(SqlType.TEXT)));
+    warehouse.insert(List.of(row(1L, 0L, row("a")), row(2L, TimeUnit.DAYS.toMicros(40), null)));
+    warehouse.commit(
+        transaction -> {
+          transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
+          transaction.create(new TableName("public", "hidden"), COLUMNS, Map.of());
+        });
+    RestCatalog catalog = new RestCatalog(warehouse.tables);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          RestCatalog.Response response =
+              catalog.handle(
+                  exchange.getRequestMethod(), exchange.getRequestURI().toString(), T::equals);
+          byte[] body = response.json().getBytes(UTF_8);
+          exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String output =
+          Python.run(
+              directory,
+              """
+              from pyiceberg.catalog.rest import RestCatalog
+              catalog = RestCatalog('lanternfish', uri='http://127.0.0.1:%d')
+              print(catalog.list_namespaces(), catalog.list_tables('public'), catalog.table_exists('public.hidden'))
+              scan = catalog.load_table('public.t').scan(row_filter="at < '1970-02-01T00:00:00'")
+              print(len(list(scan.plan_files())), scan.to_arrow().to_pylist())"""
+                  .formatted(server.getAddress().getPort()));
+      assertThat(output.lines())
+          .containsExactly(
+              "[('public',)] [('public', 't')] False",
+              "1 [{'key': 1, 'at': datetime.datetime(1970, 1, 1, 0, 0), 'tags': ['a']}]");
+    } finally {
+      server.stop(0);
+    }
+    assertThat(catalog.handle("DELETE", "/v1/namespaces/public/tables/t", T::equals).status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void weReadATableThatPyicebergWroteChangedAndImportedInto() throws Exception {
+    Python.run(
+        directory,
+        """
+        import os, pyarrow, pyarrow.parquet
+        from pyiceberg.catalog.sql import SqlCatalog
+        catalog = SqlCatalog('other', uri='sqlite:///catalog.db', warehouse='file://' + os.getcwd())
+        catalog.create_namespace('support')
+        rows = pyarrow.table({'id': [1, 2], 'word': ['a', 'b']})
+        table = catalog.create_table('support.t', rows.schema, location='file://' + os.path.abspath('theirs'))
+        table.append(rows)
+        table.delete('id = 1')
+        pyarrow.parquet.write_table(pyarrow.table({'id': [3], 'word': ['c']}), 'plain.parquet')
+        table.add_files([os.path.abspath('plain.parquet')])
+        with table.update_schema() as change:
+            change.rename_column('word', 'body')""");
+    ScanSource source = warehouse.files("iceberg", directory.resolve("theirs"));
+
+    assertThat(source.columns())
+        .containsExactly(new Column("id", SqlType.BIGINT), new Column("body", SqlType.TEXT));
+    assertThat(warehouse.read(source)).containsExactlyInAnyOrder(row(2L, "b"), row(3L, "c"));
+  }
+
+  @Test
+  void deleteFilesRemoveOnlyOlderRows() {
+    TableSchema schema = TableSchema.create(COLUMNS);
+    ExternalTable table = new ExternalTable(store, schema);
+    List<List<Object>> rows =
+        new ArrayList<>(LongStream.range(0, 140_000).mapToObj(id -> row(id, "w" + id)).toList());
+    rows.add(row(-1L, null));
+    String first = table.append(rows);
+    table.deletePositions(List.of(row(first, 0L), row(first, 139_999L), row("another file", 1L)));
+    table.deleteEqual("word", List.of(row("w5"), row((Object) null)));
+    table.append(List.of(row(5L, "w5")));
+
+    List<List<Object>> ids =
+        warehouse.read(
+            new Scan(warehouse.files("iceberg", table.metadataLocation()), List.of(0), null));
+    assertThat(ids.size()).isEqualTo(139_998);
+    assertThat(ids.stream().map(List::getFirst).collect(Collectors.toSet()))
+        .isEqualTo(LongStream.range(1, 139_999).boxed().collect(Collectors.toSet()));
+  }
+}
