@@ -145,6 +145,11 @@
         <artifactId>httpcore5</artifactId>
         <version>5.4.3</version>
       </dependency>
+      <dependency>
+        <groupId>io.trino.tpch</groupId>
+        <artifactId>tpch</artifactId>
+        <version>1.4</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -15,6 +15,10 @@
       <artifactId>lanternfish-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

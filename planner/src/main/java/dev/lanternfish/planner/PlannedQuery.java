@@ -34,10 +34,6 @@ public final class PlannedQuery {
     return Stream.concat(text.lines(List.of()).stream(), calls.estimated().stream()).toList();
   }
 
-  public List<String> explainAnalyze(Map<Integer, CallStats> callsBySite) {
-    return explainAnalyze(List.of(), callsBySite);
-  }
-
   /**
    * Takes the rows that each node has put out by fragment, and then by position among its root's
    * descendants.

@@ -22,6 +22,7 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.FoldConstants;
+import dev.lanternfish.planner.rewrite.InlineAliases;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
 import dev.lanternfish.planner.rewrite.LowerValues;
@@ -64,19 +65,24 @@ public final class Planner {
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     boolean readInPart = rowLimit != Long.MAX_VALUE && target == null;
-    List<Assignment> results = new ArrayList<>();
-    for (Term output : query.outputs()) {
-      String name =
-          target != null
-              ? target.columns().get(results.size()).name()
-              : output instanceof Variable variable
-                  ? variable.name()
-                  : "column" + (results.size() + 1);
-      results.add(Assignment.of(name, output));
+    Query plain = InlineAliases.apply(query);
+    List<Assignment> computed = new ArrayList<>();
+    List<Variable> outputs = new ArrayList<>();
+    for (Term output : plain.outputs()) {
+      if (output instanceof Variable variable) {
+        outputs.add(variable);
+      } else {
+        computed.add(
+            Assignment.of(
+                target == null
+                    ? "column" + (outputs.size() + 1)
+                    : target.columns().get(outputs.size()).name(),
+                output));
+        outputs.add(computed.getLast().variable());
+      }
     }
-    List<Variable> outputs = results.stream().map(Assignment::variable).toList();
     Estimator estimator = new Estimator(environment);
-    Rel rel = Rels.compute(query.rel(), results);
+    Rel rel = Rels.compute(plain.rel(), computed);
     for (UnaryOperator<Rel> rule : rules(context, estimator, outputs, readInPart)) {
       rel = rule.apply(rel);
     }
@@ -109,6 +115,7 @@ public final class Planner {
         prune,
         PushDownFilters::apply,
         new Decorrelate(estimator)::apply,
+        InlineAliases::apply,
         PushDownFilters::apply,
         prune,
         SplitDistinctAggregates::apply,

@@ -58,9 +58,7 @@ public final class Estimator {
               filter.condition());
       case Rel.Compute compute -> assigned(of(compute.input()), compute.assignments());
       case Rel.Aggregate aggregate -> ofAggregate(aggregate);
-      case Rel.Expand expand ->
-          assigned(of(expand.input()), expand.keys())
-              .withRows(of(expand.input()).rows() * expand.sets().size());
+      case Rel.Expand expand -> ofExpand(expand);
       case Rel.Join join -> ofJoin(join);
       case Rel.Limit limit ->
           of(limit.input())
@@ -139,6 +137,13 @@ public final class Estimator {
     assignments.forEach(
         assignment -> added.put(assignment.variable(), input.of(assignment.value())));
     return input.with(added);
+  }
+
+  private Estimate ofExpand(Rel.Expand expand) {
+    Estimate input = assigned(of(expand.input()), expand.keys());
+    int sets = expand.sets().size();
+    Estimate.Values index = Estimate.Values.unknown(expand.setIndex().type(), sets);
+    return input.with(Map.of(expand.setIndex(), index)).withRows(input.rows() * sets);
   }
 
   private Estimate ofAggregate(Rel.Aggregate aggregate) {

@@ -73,7 +73,11 @@ public final class CallEstimator {
             call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum();
         sites.merge(
             call.site().id(),
-            SiteEstimate.of(call.site(), asked, bytes, neededBy.get(call.answer())),
+            SiteEstimate.of(
+                call.site(),
+                Math.max(asked, Math.min(rows, 1)),
+                bytes,
+                neededBy.get(call.answer())),
             SiteEstimate::plus);
       }
       rows *= step.keep() == null ? 1 : Selectivity.of(step.keep(), input);

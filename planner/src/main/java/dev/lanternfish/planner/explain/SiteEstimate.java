@@ -31,7 +31,7 @@ public record SiteEstimate(
         function == ModelFunction.AGGREGATE
             ? Math.ceil(textTokens / AGGREGATED_TOKENS_PER_CALL)
             : 1;
-    double calls = Math.ceil(rows) * (parts > 1 ? parts + 1 : 1);
+    double calls = Math.rint(rows) * (parts > 1 ? parts + 1 : 1);
     double instruction =
         function == ModelFunction.COMPLETE || function == ModelFunction.EMBED
             ? 0
@@ -55,7 +55,7 @@ public record SiteEstimate(
         site,
         calls,
         requests,
-        Math.ceil(rows) * textTokens + requests * instruction,
+        Math.rint(rows) * textTokens + requests * instruction,
         calls * (cap > 0 ? Math.min(cap, answer) : answer),
         neededBy);
   }

@@ -1,0 +1,76 @@
+package dev.lanternfish.acceptance.planning;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Runs the cases of the .calls files. Blank lines part them. A case is a title, a query, the inputs
+ * that must reach the gateway as a number or a range, and then the rows.
+ */
+class CallCountTest {
+  private static final Pattern CASE =
+      Pattern.compile(
+          "# (?<title>[^\n]*)\n(?<sql>.*)\n-- calls: (?<least>\\d+)(\\.\\.(?<most>\\d+))?\n?(?<rows>.*)",
+          Pattern.DOTALL);
+
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(5000);
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run(
+          "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill-small', temperature = 0.7)");
+      sql.run(Scripts.read("numbered-tickets.sql"));
+    }
+  }
+
+  @TestFactory
+  List<DynamicTest> makesTheStatedCalls() throws IOException {
+    List<DynamicTest> tests = new ArrayList<>();
+    for (String file : List.of("expressions", "limits", "joins", "subqueries", "groups")) {
+      for (String text : Splitter.on("\n\n").trimResults().split(Scripts.read(file + ".calls"))) {
+        Matcher parts = CASE.matcher(text);
+        checkState(parts.matches(), "not a case: %s", text);
+        tests.add(DynamicTest.dynamicTest(file + ": " + parts.group("title"), () -> check(parts)));
+      }
+    }
+    return tests;
+  }
+
+  private static void check(Matcher parts) throws Exception {
+    long least = Long.parseLong(parts.group("least"));
+    long most = parts.group("most") == null ? least : Long.parseLong(parts.group("most"));
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run(
+          "SET model_cache = 'off'; SET model_hedging = 'off'; SET model_sub_batch = 2; SET model_error_policy = 'null'");
+      CLUSTER.gateway().reset();
+      String rows =
+          sql.rows(parts.group("sql")).stream()
+              .map(
+                  row ->
+                      row.stream()
+                          .map(value -> Objects.toString(value, "NULL"))
+                          .collect(joining("|")))
+              .collect(joining("\n"));
+      assertThat(rows).as("rows: %s", parts.group("title")).isEqualTo(parts.group("rows"));
+      assertThat(CLUSTER.gateway().stats().rows)
+          .as("calls: %s", parts.group("title"))
+          .isBetween(least, most);
+    }
+  }
+}

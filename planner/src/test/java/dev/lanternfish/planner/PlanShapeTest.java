@@ -1,0 +1,105 @@
+package dev.lanternfish.planner;
+
+import static dev.lanternfish.planner.Quillfield.explain;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plans without model calls. EXPLAIN prints parents first, so what is printed later runs earlier.
+ */
+class PlanShapeTest {
+  @Test
+  void aSmallTableIsReadOnTheCoordinator() {
+    assertThat(
+            Quillfield.plan(
+                    "SELECT topic, count(*) FROM teams GROUP BY 1 ORDER BY 2",
+                    false,
+                    Long.MAX_VALUE)
+                .plan()
+                .fragments())
+        .hasSize(1);
+  }
+
+  @Test
+  void aSmallSideIsBroadcastAndLargeOnesAreHashed() {
+    assertThat(explain("SELECT topic FROM teams JOIN tickets ON team = team_id"))
+        .containsSubsequence("Scan tickets", "broadcast", "Scan teams");
+    assertThat(explain("SELECT name FROM customers JOIN tickets ON customer = customer_id"))
+        .containsSubsequence(
+            "hashed by customer", "Scan tickets", "hashed by customer_id", "Scan customers");
+  }
+
+  @Test
+  void aSideWhoseUnmatchedRowsCountIsNeverBroadcast() {
+    assertThat(explain("SELECT id FROM tickets FULL JOIN teams ON team = team_id"))
+        .doesNotContain("broadcast");
+  }
+
+  @Test
+  void aGroupByOnTheJoinKeyNeedsNoSecondExchange() {
+    assertThat(
+            explain(
+                "SELECT customer_id, count(*) FROM customers JOIN tickets ON customer = customer_id GROUP BY 1"))
+        .doesNotContain("partial");
+  }
+
+  @Test
+  void theMostSelectiveJoinIsFirst() {
+    assertThat(
+            explain(
+                "SELECT topic FROM teams, customers, tickets WHERE team = team_id AND customer = customer_id AND country = 7"))
+        .containsSubsequence("on team = team_id", "on customer = customer_id")
+        .doesNotContain("NestedLoopJoin");
+  }
+
+  @Test
+  void aKeyInEveryBranchOfAnOrIsAJoinKey() {
+    assertThat(
+            explain(
+                "SELECT id FROM tickets, teams WHERE (team = team_id AND topic = 'a' AND id < 5) OR (team = team_id AND topic = 'b' AND id > 9)"))
+        .contains(
+            "HashJoin inner on team = team_id",
+            "Filter id < 5 OR id > 9",
+            "Filter topic = 'a' OR topic = 'b'");
+  }
+
+  @Test
+  void aFilterOnThePaddedSideMakesAnOuterJoinInner() {
+    String sql = "SELECT id FROM tickets LEFT JOIN teams ON team = team_id WHERE ";
+    assertThat(explain(sql + "topic = 'a'"))
+        .containsSubsequence("HashJoin inner", "Filter topic = 'a'");
+    assertThat(explain(sql + "topic IS NULL"))
+        .containsSubsequence("Filter topic IS NULL", "HashJoin left");
+  }
+
+  @Test
+  void aFilterStaysAboveALimit() {
+    assertThat(explain("SELECT id FROM (SELECT id FROM tickets LIMIT 5) t WHERE id > 2"))
+        .containsSubsequence("Filter id > 2", "Limit 5");
+  }
+
+  @Test
+  void aCorrelatedEqualityNeedsOneScanOfEachTable() {
+    assertThat(
+            explain(
+                "SELECT name, (SELECT count(*) FROM tickets WHERE customer = customer_id) FROM customers"))
+        .containsOnlyOnce("Scan customers")
+        .containsOnlyOnce("Scan tickets")
+        .contains("coalesce(count, 0)");
+  }
+
+  @Test
+  void aSubqueryThatWouldNeedAVolatileValueTwiceIsRefused() {
+    assertThatThrownBy(
+            () ->
+                explain(
+                    "SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+  }
+}
