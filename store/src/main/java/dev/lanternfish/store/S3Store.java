@@ -116,8 +116,13 @@ public final class S3Store implements ObjectStore {
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
     try {
+      // MinIO ends the connection after a 412 without saying so, which would leave it in the pool.
       client.putObject(
-          put -> put.bucket(bucket).key(prefix + key).ifNoneMatch("*"),
+          put ->
+              put.bucket(bucket)
+                  .key(prefix + key)
+                  .ifNoneMatch("*")
+                  .overrideConfiguration(request -> request.putHeader("Connection", "close")),
           RequestBody.fromBytes(content));
       return true;
     } catch (SdkException e) {
