@@ -21,9 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one gateway's account: moves permits toward the deal as fast as they come free. */
 final class Accountant {
+  private static final Logger LOG = LoggerFactory.getLogger(Accountant.class);
+
   private final long firstLedger;
   private final Backoff backoff;
   private final Map<Peer, Holding> holdings = new HashMap<>();
@@ -82,7 +86,8 @@ final class Accountant {
         new Allowance(share.granted(), target, holding.lease(target, leaseEnd), requestRate));
   }
 
-  void reviewRefusals() {
+  void reviewRefusals(String gateway) {
+    boolean wasBackingOff = backoff.isActive();
     Traffic total = Traffic.NONE;
     for (Peer holder : shares.keySet()) {
       total = total.plus(holding(holder).takeTraffic());
@@ -92,6 +97,13 @@ final class Accountant {
         total,
         Math.min(
             Limit.REQUESTS_PER_SECOND.dealt(quota), Limit.REQUESTS_PER_MINUTE.dealt(quota) / 60.0));
+    if (wasBackingOff != backoff.isActive()) {
+      LOG.info(
+          wasBackingOff
+              ? "Gateway {} is back at its full quota"
+              : "Gateway {} refuses requests: backing off",
+          gateway);
+    }
   }
 
   boolean hasSettled(long ledger, long now) {

@@ -52,6 +52,10 @@ final class Backoff {
     return rate;
   }
 
+  boolean isActive() {
+    return rate < UNLIMITED;
+  }
+
   /** Called about once a second, with the traffic since the last call. */
   void review(Traffic traffic, double quotaRate) {
     if (settling) {
@@ -69,10 +73,10 @@ final class Backoff {
     }
     // Above the ceiling, a few more refusals may be the limit itself, and must not pass for noise.
     boolean usual = noise.isUsual(traffic);
-    if (usual || rate <= ceiling || rate == UNLIMITED) {
+    if (usual || rate <= ceiling || !isActive()) {
       noise.learn(traffic);
     }
-    if (rate < UNLIMITED) {
+    if (isActive()) {
       lastGoodRate = usual ? Math.min(rate, traffic.sentPerSecond()) : lastGoodRate;
       raise(quotaRate);
     }

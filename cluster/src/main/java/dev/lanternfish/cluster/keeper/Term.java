@@ -138,7 +138,7 @@ final class Term {
     roster.dropSilent(now);
     if (now - lastReview >= SECOND) {
       lastReview = now;
-      accountants.values().forEach(Accountant::reviewRefusals);
+      accountants.forEach((gateway, accountant) -> accountant.reviewRefusals(gateway));
     }
     if (catalogInForce < ledger.catalogVersion()
         && accountants.values().stream()

@@ -4,6 +4,7 @@ import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.STATEMENT_LAPSE;
 import static dev.lanternfish.cluster.protocol.Timing.STATEMENT_LEASE;
+import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -80,7 +81,7 @@ final class Subscription {
         }
       }
     }
-    if (now - lastAsked >= HEARTBEAT) {
+    if (now - lastAsked >= (unconfirmed.isEmpty() ? HEARTBEAT : TICK)) {
       ask();
     }
   }

@@ -1,14 +1,18 @@
 package dev.lanternfish.cluster.simulation;
 
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.Permits;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Draws faults at random. They overlap, and each is over within {@link #LONGEST}. */
+/** Draws faults at random. They overlap, and each ends by itself. */
 final class Faults {
-  static final long LONGEST = 12 * SECOND;
+  private static final long LONGEST = 12 * SECOND;
+  private static final long UNTIL_LEDGERS_ARE_DELETED = 40 * SECOND;
 
   private enum Kind {
     KILL,
@@ -18,6 +22,9 @@ final class Faults {
     ISOLATE,
     SPLIT,
     ONE_WAY_CUT,
+    KEEPER_SPLIT_OFF,
+    KEEPER_SLEEPS,
+    CUT_AT_LEASE_END,
     GATEWAY_CUT,
     GATEWAY_CUT_THEN_KILL,
     GATEWAY_CUT_FOR_ALL,
@@ -72,6 +79,10 @@ final class Faults {
         victim.toStore.cutUntil(time.chance(0.5) ? until : 0);
       }
       case SPLIT -> separate(world.machines.stream().filter(_ -> time.chance(0.5)).toList(), lasts);
+      case KEEPER_SPLIT_OFF -> splitOffKeeper(LONGEST + lasts / 2, LONGEST + lasts / 2);
+      case KEEPER_SLEEPS ->
+          splitOffKeeper(UNTIL_LEDGERS_ARE_DELETED, UNTIL_LEDGERS_ARE_DELETED + lasts);
+      case CUT_AT_LEASE_END -> cutAtLeaseEnd(victim);
       case ONE_WAY_CUT -> world.network.cut(victim, time.anyOf(world.machines), lasts);
       case GATEWAY_CUT -> victim.toGateway.cutUntil(until);
       case GATEWAY_CUT_THEN_KILL -> {
@@ -105,7 +116,28 @@ final class Faults {
     time.after(downFor, machine::start);
   }
 
+  /** The keeper keeps some workers and loses the store, so that there are two keepers. */
+  private void splitOffKeeper(long fromStore, long fromOthers) {
+    Machine keeper = world.keeper();
+    keeper.toStore.cutUntil(time.now() + fromStore);
+    separate(
+        world.machines.stream()
+            .filter(
+                machine -> machine == keeper || (machine.role == Role.WORKER && time.chance(0.5)))
+            .toList(),
+        fromOthers);
+  }
+
+  /** The last requests under a lost owner's lease arrive as late as they can. */
+  private void cutAtLeaseEnd(Machine owner) {
+    separate(List.of(owner), LONGEST);
+    long lastSend = QUOTA_LEASE - time.between(0, SECOND / 2);
+    long held = Permits.DELIVERY_TIMEOUT.toNanos() - time.between(0, SECOND / 2);
+    time.after(lastSend - SECOND / 2, () -> owner.toGateway.cutUntil(time.now() + held));
+  }
+
   private void separate(List<Machine> side, long nanos) {
+    quietAt = Math.max(quietAt, time.now() + nanos);
     for (Machine inside : side) {
       for (Machine outside : world.machines) {
         if (!side.contains(outside)) {
