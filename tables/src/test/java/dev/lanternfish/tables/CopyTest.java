@@ -115,6 +115,7 @@ class CopyTest {
           id,day,body~1,,"secret~2,,b~ | line 2: the quote that opens field 3 is never closed
           id,day,body~1,,"a"secret | line 2: field 3 goes on after its closing quote
           id,day,body~1,,5" secret | line 2: field 3 has a quote
+          id,day,body~1,,a~,, | line 3: every field is empty
           id,day,body~1,2024-01-02 | line 2: missing data for column "body"
           id,day,body~1,,a,secret | line 2: extra data after last expected column
           body,day,id~secret,,1 | line 1: the header has the columns in another order
@@ -131,6 +132,21 @@ class CopyTest {
   void anOptionSettlesAmbiguousDates() {
     assertThat(load("1,02/01/24,", Map.of("format", "csv", "date_order", "dmy")))
         .containsExactly(row(1L, JANUARY_2, null));
+  }
+
+  @Test
+  void anOptionSettlesRowsOfDelimiters() {
+    assertThat(load(CLEAN + ",,", Map.of("format", "csv", "header", "true", "empty_rows", "skip")))
+        .isEqualTo(ROWS);
+    assertThat(load(",,", Map.of("format", "csv"))).containsExactly(row(null, null, null));
+  }
+
+  @Test
+  void aQuotedLineBreakOfAnotherKindIsData() {
+    assertThat(load("1,,\"a\nb\"\r2,,c\r", Map.of("format", "csv")))
+        .containsExactly(row(1L, null, "a\nb"), row(2L, null, "c"));
+    assertThat(load("1,,\"a\rb\"\n2,,c\n", Map.of("format", "csv")))
+        .containsExactly(row(1L, null, "a\rb"), row(2L, null, "c"));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -131,6 +132,6 @@ final class ExternalTable implements TableOperations {
 
   @Override
   public LocationProvider locationProvider() {
-    throw new UnsupportedOperationException();
+    return LocationProviders.locationsFor(current.location(), Map.of());
   }
 }

@@ -83,12 +83,14 @@ class TextFilesTest {
 
   @Test
   void aValueThatBreaksTheGuessedTypeNamesFileLineAndColumn() throws IOException {
-    ScanSource source = source("csv", "id\n1\nn/a\n", Map.of("sample_rows", "1"));
+    ScanSource source = source("csv", "id\n1\nn/a\n3\n", Map.of());
     assertFails(
         () -> warehouse.read(source),
         SqlState.INVALID_TEXT_REPRESENTATION,
         "/file\", line 3, column \"id\"",
-        "all_text");
+        "text_columns");
+    assertThat(warehouse.read(source("csv", "id\n1\nn/a\n3\n", Map.of("text_columns", "id"))))
+        .containsExactly(row("1"), row("n/a"), row("3"));
   }
 
   @Test

@@ -2,11 +2,9 @@ package dev.lanternfish.tables.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.text.EscapedLines;
@@ -18,10 +16,10 @@ import dev.lanternfish.tables.text.TextOptions;
 import io.trino.spi.connector.SourcePage;
 import java.io.InputStream;
 import java.time.ZoneId;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -74,7 +72,8 @@ public final class CopyFormat {
                       "escape",
                       "force_quote",
                       "force_null",
-                      "force_not_null"),
+                      "force_not_null",
+                      "empty_rows"),
                   true);
           case "binary" -> throw SqlException.unsupported("COPY's binary format");
           default -> throw TextOptions.invalid("format", "must be text or csv");
@@ -91,6 +90,9 @@ public final class CopyFormat {
     if (reserved.indexOf(delimiter()) >= 0) {
       throw TextOptions.invalid(
           "delimiter", "cannot be told from the quote, an escape or the text of NULL");
+    }
+    if (!options.text("empty_rows", "keep").matches("skip|keep")) {
+      throw TextOptions.invalid("empty_rows", "must be 'skip' or 'keep'");
     }
     options.charset();
     hasHeader();
@@ -133,7 +135,23 @@ public final class CopyFormat {
       lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader());
     }
     // Where a row has one column, an empty line is a row.
-    return columns.size() > 1 ? lines.without(Line::isBlank) : lines;
+    return columns.size() > 1 ? lines.without(line -> line.isBlank() || isSkipped(line)) : lines;
+  }
+
+  /** Delimiters alone are a row of NULLs to PostgreSQL, and an empty row to a spreadsheet. */
+  private boolean isSkipped(Line line) {
+    if (!csv
+        || !nullText().isEmpty()
+        || line.fields().getFirst() != null
+        || line.fields().stream().anyMatch(Objects::nonNull)) {
+      return false;
+    }
+    if (hasHeader() && !options.has("empty_rows")) {
+      throw Line.malformed(
+          line.number(),
+          "every field is empty; say with the option empty_rows 'skip' or 'keep' whether such a row is data");
+    }
+    return options.text("empty_rows", "keep").equals("skip");
   }
 
   boolean isCsv() {
@@ -162,18 +180,6 @@ public final class CopyFormat {
 
   /** The positions of the columns that an option lists. */
   Set<Integer> listed(String option, List<Column> columns) {
-    List<String> all = Lists.transform(columns, Column::name);
-    String list = options.text(option, "");
-    Set<Integer> positions = new HashSet<>();
-    for (String name :
-        list.equals("*") ? all : Splitter.on(',').omitEmptyStrings().splitToList(list)) {
-      if (!all.contains(name)) {
-        throw new SqlException(
-            SqlState.INVALID_COLUMN_REFERENCE,
-            option + " column \"" + name + "\" not referenced by COPY");
-      }
-      positions.add(all.indexOf(name));
-    }
-    return positions;
+    return options.listed(option, Lists.transform(columns, Column::name));
   }
 }

@@ -20,12 +20,14 @@ import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.IOUtils;
@@ -58,9 +60,9 @@ public final class TextScanner implements Scanner {
                 "skip",
                 "encoding",
                 "date_order",
-                "all_text",
+                "text_columns",
                 "sample_rows")
-            : given.allowing("encoding", "date_order", "all_text", "sample_rows");
+            : given.allowing("encoding", "date_order", "text_columns", "sample_rows");
     List<ScanSource.File> files = locations.resolve(path).expand();
     Map<String, TypeGuess> guesses = new LinkedHashMap<>();
     long rows = Math.max(1, options.count("sample_rows", SAMPLE_ROWS));
@@ -78,13 +80,12 @@ public final class TextScanner implements Scanner {
     if (guesses.isEmpty()) {
       throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "\"" + path + "\" has no columns");
     }
-    boolean allText = options.flag("all_text", false);
-    List<Column> columns =
-        guesses.entrySet().stream()
-            .map(
-                guess ->
-                    new Column(guess.getKey(), allText ? SqlType.TEXT : guess.getValue().type()))
-            .toList();
+    Set<Integer> asText = options.listed("text_columns", List.copyOf(guesses.keySet()));
+    List<Column> columns = new ArrayList<>();
+    guesses.forEach(
+        (name, guess) ->
+            columns.add(
+                new Column(name, asText.contains(columns.size()) ? SqlType.TEXT : guess.type())));
     Map<String, String> values = new HashMap<>(options.values());
     values.put(ZONE, options.zone().getId());
     return new ScanSource.Files(path, columns, format, files, values);
@@ -156,7 +157,8 @@ public final class TextScanner implements Scanner {
     } catch (SqlException e) {
       String advice =
           e.state() == SqlState.INVALID_TEXT_REPRESENTATION
-              ? "; the type came from the first rows, so raise sample_rows or give all_text => true"
+                  || e.state() == SqlState.INVALID_DATETIME_FORMAT
+              ? "; to read a column as it is written, name it in text_columns"
               : "";
       throw new SqlException(e.state(), "\"" + file.uri() + "\", " + e.getMessage() + advice, e);
     }

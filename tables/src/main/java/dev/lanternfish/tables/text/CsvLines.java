@@ -42,7 +42,8 @@ public final class CsvLines implements Lines {
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
     }
-    handler = new Handler(meaning);
+    GuardedCsv guarded = new GuardedCsv(text, head, quote);
+    handler = new Handler(guarded, meaning);
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
@@ -52,7 +53,7 @@ public final class CsvLines implements Lines {
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .maxBufferSize(MAX_LINE_CHARACTERS)
-            .build(handler, new GuardedCsv(text, head))
+            .build(handler, guarded)
             .iterator();
   }
 
@@ -129,12 +130,14 @@ public final class CsvLines implements Lines {
   }
 
   private static final class Handler extends AbstractBaseCsvCallbackHandler<Line> {
+    private final GuardedCsv guarded;
     private final Meaning meaning;
     private List<@Nullable String> fields = new ArrayList<>();
     private long characters;
     private boolean ended;
 
-    Handler(Meaning meaning) {
+    Handler(GuardedCsv guarded, Meaning meaning) {
+      this.guarded = guarded;
       this.meaning = meaning;
     }
 
@@ -147,7 +150,7 @@ public final class CsvLines implements Lines {
     @Override
     protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
       String text =
-          GuardedCsv.restore(
+          guarded.restore(
               new String(buffer, offset, length), quoted, getStartingLineNumber(), index);
       characters += length;
       if (characters > MAX_LINE_CHARACTERS || index >= MAX_FIELDS) {

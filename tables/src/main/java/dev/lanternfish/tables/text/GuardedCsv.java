@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.text;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import java.io.IOException;
 import java.io.PushbackReader;
 import java.io.Reader;
@@ -16,38 +14,47 @@ import org.jspecify.annotations.Nullable;
  * <p>FastCSV lets the end of the input close a quote, which would turn the rest of a damaged file
  * into one value; so the input gets {@link #END} as its last line. And after a carriage return in a
  * quoted field it takes the line feed that ends the record for half of a CRLF, and drops the
- * record; so a carriage return that no line feed follows is hidden.
+ * record; so line breaks of the kind that does not end this file's lines are hidden.
  */
 final class GuardedCsv extends Reader {
   static final String END = "\uDFFF";
-  private static final char HIDDEN_RETURN = '\uDBFF';
-  private static final Pattern HIDDEN_RETURNS = Pattern.compile("\\x{DBFF}");
+  private static final char HIDDEN = '\uDBFF';
+  private static final Pattern ALL_HIDDEN = Pattern.compile("\\x{DBFF}");
 
   private final PushbackReader text;
   private final char lineEnd;
+  private final char strayBreak;
   private @Nullable Reader ending;
   private char last;
 
-  /** Lines end in a carriage return alone if the text's head has those and no line feed. */
-  GuardedCsv(PushbackReader text, String head) {
+  /** The first line break outside quotes, in the text's head, shows how its lines end. */
+  GuardedCsv(PushbackReader text, String head, char quote) {
     this.text = text;
-    lineEnd = head.contains("\r") && !head.contains("\n") ? '\r' : '\n';
+    int end = 0;
+    for (boolean quoted = false;
+        end < head.length() && (quoted || "\r\n".indexOf(head.charAt(end)) < 0);
+        end++) {
+      quoted ^= head.charAt(end) == quote;
+    }
+    boolean returnsAlone = head.startsWith("\r", end) && !head.startsWith("\r\n", end);
+    lineEnd = returnsAlone ? '\r' : '\n';
+    strayBreak = returnsAlone ? '\n' : '\r';
     last = lineEnd;
   }
 
   /** A field as the file has it. */
-  static String restore(String field, boolean quoted, long line, int index) {
-    if (quoted
-        && field.endsWith(END)
-        && !Character.isHighSurrogate(field.charAt(Math.max(0, field.length() - 2)))) {
+  String restore(String field, boolean quoted, long line, int index) {
+    if (field.endsWith(END) && field.endsWith(lineEnd + END)) {
       throw Line.malformed(line, "the quote that opens field " + (index + 1) + " is never closed");
     }
-    if (field.indexOf(HIDDEN_RETURN) < 0) {
+    if (field.indexOf(HIDDEN) < 0) {
       return field;
     }
-    String restored = HIDDEN_RETURNS.matcher(field).replaceAll("\r");
-    if (!quoted && restored.contains("\r")) {
-      throw Line.malformed(line, "field " + (index + 1) + " has a carriage return but no quotes");
+    String restored = ALL_HIDDEN.matcher(field).replaceAll(String.valueOf(strayBreak));
+    if (!quoted && restored.indexOf(strayBreak) >= 0) {
+      throw Line.malformed(
+          line,
+          "field " + (index + 1) + " has no quotes, but a line break unlike the first line's");
     }
     return restored;
   }
@@ -63,13 +70,9 @@ final class GuardedCsv extends Reader {
     }
     int end = offset + count;
     for (int i = offset; i < end; i++) {
-      if (lineEnd == '\r' && buffer[i] == '\n') {
-        throw new SqlException(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            "the first lines end in a carriage return, but later ones have line feeds");
-      }
-      if (buffer[i] == '\r' && lineEnd == '\n' && (i + 1 < end ? buffer[i + 1] : peek()) != '\n') {
-        buffer[i] = HIDDEN_RETURN;
+      if (buffer[i] == strayBreak
+          && (strayBreak == '\n' || (i + 1 < end ? buffer[i + 1] : peek()) != '\n')) {
+        buffer[i] = HIDDEN;
       }
     }
     last = count > 0 ? buffer[end - 1] : last;

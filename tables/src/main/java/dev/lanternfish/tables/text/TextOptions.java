@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -11,8 +12,10 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -65,6 +68,24 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
       throw invalid(name, "must be a single one-byte character, and no line break");
     }
     return text.charAt(0);
+  }
+
+  /** The positions of the columns that an option lists, with commas between or as {@code *}. */
+  public Set<Integer> listed(String name, List<String> columns) {
+    String list = text(name, "");
+    Set<Integer> positions = new HashSet<>();
+    for (String column :
+        list.equals("*")
+            ? columns
+            : Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list)) {
+      if (!columns.contains(column)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "option \"" + name + "\" names \"" + column + "\", which is not one of the columns");
+      }
+      positions.add(columns.indexOf(column));
+    }
+    return positions;
   }
 
   public Charset charset() {

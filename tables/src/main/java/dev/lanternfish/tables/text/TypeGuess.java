@@ -12,10 +12,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The narrowest type that holds all the values of a column seen so far, and loses nothing of them.
+ * A column's type, from its first values. Where most fields are numbers or dates, the column is
+ * too, and reading the others fails: as text it would sort and compare wrongly without a word.
  */
 public final class TypeGuess {
-  /** A leading zero or plus marks a code or a phone number, which a number would not keep. */
+  /** A postal code or a phone number, whose leading zero or plus a number would not keep. */
+  private static final Pattern CODE = Pattern.compile("\\s*[0+]\\d[\\d ]*");
+
   private static final Pattern NUMBER =
       Pattern.compile("-?(?:0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
@@ -31,14 +34,20 @@ public final class TypeGuess {
           List.of(SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ));
 
   private @Nullable SqlType type;
+  private long leadOverText;
 
   public SqlType type() {
-    return type == null ? SqlType.TEXT : type;
+    return type == null || leadOverText < 0 ? SqlType.TEXT : type;
   }
 
   public void addField(@Nullable String field) {
-    if (field != null && !field.isEmpty() && !SqlType.TEXT.equals(type)) {
-      add(ofField(field), SqlType.TEXT);
+    if (field == null || field.isEmpty()) {
+      return;
+    }
+    SqlType seen = ofField(field);
+    leadOverText += seen.equals(SqlType.TEXT) ? -1 : 1;
+    if (!seen.equals(SqlType.TEXT) || CODE.matcher(field).matches()) {
+      add(seen, SqlType.TEXT);
     }
   }
 
