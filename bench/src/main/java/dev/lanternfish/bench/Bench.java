@@ -2,6 +2,7 @@ package dev.lanternfish.bench;
 
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.cli.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       JobBench.class,
       AnalystsBench.class,
+      SqlBench.class,
     })
 public final class Bench {
   public static void main(String[] arguments) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
+import dev.lanternfish.core.type.SqlType;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
@@ -27,13 +28,13 @@ public final class Tpch {
         .collect(joining(", ", "CREATE TABLE " + table.getTableName() + " (", ")"));
   }
 
-  private static String type(TpchColumn<?> column) {
+  public static SqlType type(TpchColumn<?> column) {
     return switch (column.getType().getBase()) {
-      case IDENTIFIER -> "bigint";
-      case INTEGER -> "integer";
-      case DATE -> "date";
-      case DOUBLE -> "numeric(15,2)";
-      case VARCHAR -> "text";
+      case IDENTIFIER -> SqlType.BIGINT;
+      case INTEGER -> SqlType.INTEGER;
+      case DATE -> SqlType.DATE;
+      case DOUBLE -> SqlType.numeric(15, 2);
+      case VARCHAR -> SqlType.TEXT;
     };
   }
 

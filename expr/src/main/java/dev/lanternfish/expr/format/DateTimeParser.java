@@ -106,7 +106,9 @@ public final class DateTimeParser {
     ZoneId zone =
         zoneName == null
             ? sessionZone
-            : Zones.ofLiteral(zoneName).orElseThrow(() -> Errors.invalidText(type));
+            : Zones.ofLiteral(zoneName)
+                .orElseThrow(
+                    () -> zoneName.contains("/") ? Zones.unknown() : Errors.invalidText(type));
     long time = time();
     return switch (type.kind()) {
       case TIME -> time;

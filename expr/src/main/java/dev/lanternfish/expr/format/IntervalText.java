@@ -26,7 +26,7 @@ final class IntervalText {
   private static final String NUMBER = "[+-]? *(?:\\d+\\.?\\d*|\\.\\d+)";
   private static final Pattern PART =
       Pattern.compile(
-          "\\G[ ,@]*(?:(?<sign>[+-])? *(?:(?<hours>\\d+):(?<minutes>\\d+)(?::(?<seconds>\\d+(?:\\.\\d*)?))?"
+          "\\G[ ,@]*(?:(?<sign>[+-])? *(?:(?:(?<hours>\\d+):(?!\\d+\\.))?(?<minutes>\\d+(?=:)|(?<=:)\\d+)(?::(?<seconds>\\d+(?:\\.\\d*)?))?"
               + "|(?<years>\\d+)-(?<months>\\d+))|(?<amount>"
               + NUMBER
               + ") *(?<unit>[a-z]+)?)");
@@ -97,8 +97,8 @@ final class IntervalText {
     while (part.find()) {
       end = part.end();
       String sign = Objects.requireNonNullElse(part.group("sign"), "");
-      if (part.group("hours") != null) {
-        add(sign + part.group("hours"), CalendarUnit.HOUR);
+      if (part.group("minutes") != null) {
+        add(sign + Objects.requireNonNullElse(part.group("hours"), "0"), CalendarUnit.HOUR);
         add(sign + below(part.group("minutes"), 60), CalendarUnit.MINUTE);
         add(
             sign + below(Objects.requireNonNullElse(part.group("seconds"), "0"), 61),

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.format;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.value.Decimals;
@@ -10,23 +11,25 @@ import dev.lanternfish.expr.value.Integers;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The text of integers and floats. */
 final class NumberText {
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
 
   private NumberText() {}
 
   static long parseInteger(String text, SqlType type) {
     String digits = text.trim();
+    Long plain = Longs.tryParse(digits);
     try {
-      if (CharMatcher.ascii().matchesAllOf(digits)) {
-        return Integers.check(Long.parseLong(digits), type);
-      }
-      throw Errors.invalidText(type);
-    } catch (NumberFormatException e) {
-      throw INTEGER.matcher(digits).matches() ? Errors.outOfRange(type) : Errors.invalidText(type);
+      return Integers.check(
+          plain != null
+              ? plain
+              : Decimals.parseWhole(digits)
+                  .orElseThrow(() -> Errors.invalidText(type))
+                  .longValueExact(),
+          type);
+    } catch (ArithmeticException e) {
+      throw Errors.outOfRange(type);
     }
   }
 

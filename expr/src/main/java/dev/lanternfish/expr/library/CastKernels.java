@@ -126,8 +126,9 @@ public final class CastKernels {
       case REAL ->
           value instanceof Double real
               ? Floats.toReal(real)
-              : Floats.check(((Number) value).floatValue(), false, true);
-      case DOUBLE -> Floats.check(((Number) value).doubleValue(), value instanceof Double, true);
+              : Floats.check(((Number) value).floatValue(), false, isZero(value));
+      case DOUBLE ->
+          Floats.check(((Number) value).doubleValue(), value instanceof Double, isZero(value));
       case NUMERIC ->
           value instanceof Double real
               ? Floats.toNumeric(real, from.kind())
@@ -139,6 +140,12 @@ public final class CastKernels {
       case TIMESTAMPTZ -> Times.toInstant(toLocal(value, from, zone), zone);
       default -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
     };
+  }
+
+  private static boolean isZero(Object number) {
+    return number instanceof BigDecimal exact
+        ? exact.signum() == 0
+        : ((Number) number).doubleValue() == 0;
   }
 
   private static long toLong(Object value) {

@@ -83,12 +83,8 @@ final class JsonBuilding {
         .collect(Collectors.joining(", ", "{", "}"));
   }
 
-  private static boolean isContainer(String json) {
-    return JsonText.shape(json).compareTo(Shape.ARRAY) >= 0;
-  }
-
   private static String container(String json) {
-    if (!isContainer(json)) {
+    if (!JsonText.isContainer(json)) {
       throw Errors.invalidParameter("cannot change a part of a scalar");
     }
     return json;
@@ -104,7 +100,7 @@ final class JsonBuilding {
 
   private static String stripNulls(String json) {
     Shape shape = JsonText.shape(json);
-    return !isContainer(json)
+    return !JsonText.isContainer(json)
         ? json
         : assemble(
             shape,
@@ -151,7 +147,7 @@ final class JsonBuilding {
   /** Replaces what a path leads to, or removes it if there is no replacement. */
   private static String set(
       String json, List<?> path, @Nullable String replacement, boolean create) {
-    if (path.isEmpty() || !isContainer(json)) {
+    if (path.isEmpty() || !JsonText.isContainer(json)) {
       return json;
     }
     if (!(path.getFirst() instanceof String step)) {
@@ -191,7 +187,7 @@ final class JsonBuilding {
   }
 
   private static String pretty(String json, String lineStart) {
-    if (!isContainer(json)) {
+    if (!JsonText.isContainer(json)) {
       return json;
     }
     boolean object = JsonText.shape(json) == Shape.OBJECT;

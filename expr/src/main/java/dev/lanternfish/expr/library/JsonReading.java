@@ -29,14 +29,22 @@ final class JsonReading {
     for (String type : List.of("json", "jsonb")) {
       Map<String, Function<Row, @Nullable String>> lookups =
           Map.of(
-              "->(J, text)", row -> member(row.text(0), row.text(1)),
-              "->(J, int4)", row -> element(row.text(0), row.integer(1)),
-              "#>(J, text[])", row -> follow(row.text(0), row.array(1)),
+              "->(J, text)",
+              row -> member(row.text(0), row.text(1)),
+              // A jsonb scalar counts as an array of one.
+              "->(J, int4)",
+              row ->
+                  element(
+                      type.equals("jsonb") && !JsonText.isContainer(row.text(0))
+                          ? "[" + row.text(0) + "]"
+                          : row.text(0),
+                      row.integer(1)),
+              "#>(J, text[])",
+              row -> follow(row.text(0), row.array(1)),
               "J_extract_path(J, text...)",
-                  row ->
-                      follow(
-                          row.text(0),
-                          IntStream.range(1, row.count()).mapToObj(row::text).toList()));
+              row ->
+                  follow(
+                      row.text(0), IntStream.range(1, row.count()).mapToObj(row::text).toList()));
       lookups.forEach(
           (call, lookup) -> {
             library.add((call + " J").replace("J", type), lookup::apply).neverFails();
@@ -148,14 +156,14 @@ final class JsonReading {
 
   /** Only at the top does an array contain a bare scalar. */
   private static boolean contains(String outer, String inner) {
-    boolean scalar = JsonText.shape(inner).compareTo(Shape.ARRAY) < 0;
+    boolean scalar = !JsonText.isContainer(inner);
     return containsAlike(
         outer, scalar && JsonText.shape(outer) == Shape.ARRAY ? "[" + inner + "]" : inner);
   }
 
   private static boolean containsAlike(String outer, String inner) {
     Shape shape = JsonText.shape(outer);
-    if (shape != JsonText.shape(inner) || shape.compareTo(Shape.ARRAY) < 0) {
+    if (shape != JsonText.shape(inner) || !JsonText.isContainer(outer)) {
       return JsonText.compare(outer, inner) == 0;
     }
     List<Part> offered = JsonText.parts(outer);

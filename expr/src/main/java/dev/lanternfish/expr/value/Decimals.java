@@ -4,8 +4,13 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** PostgreSQL's rules for the scale and size of a numeric. */
@@ -20,6 +25,13 @@ public final class Decimals {
   /** A number in decimal or scientific notation. Group 1 is what comes before the exponent. */
   public static final Pattern SYNTAX =
       Pattern.compile("([+-]?(?:\\d++\\.?\\d*+|\\.\\d++))(?:[eE][+-]?\\d++)?");
+
+  /** Digits in any of four bases, which single underscores may separate. */
+  private static final Pattern WHOLE =
+      Pattern.compile(
+          "(?i)([+-]?)(?:0x((?:_?\\p{XDigit})++)|0o((?:_?[0-7])++)|0b((?:_?[01])++)|(\\d(?:_?\\d)*+))");
+
+  private static final List<Integer> RADIXES = List.of(16, 8, 2, 10);
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
@@ -93,11 +105,16 @@ public final class Decimals {
   }
 
   public static BigDecimal parse(String text) {
-    String number = text.trim();
+    String number =
+        text.indexOf('_') < 0 ? text.trim() : text.trim().replaceAll("(?<=\\d)_(?=\\d)", "");
     if (!SYNTAX.matcher(number).matches()) {
-      throw number.matches("(?i)nan|[+-]?inf(inity)?")
-          ? notFinite()
-          : Errors.invalidText(SqlType.NUMERIC);
+      return new BigDecimal(
+          parseWhole(number)
+              .orElseThrow(
+                  () ->
+                      number.matches("(?i)nan|[+-]?inf(inity)?")
+                          ? notFinite()
+                          : Errors.invalidText(SqlType.NUMERIC)));
     }
     try {
       BigDecimal value =
@@ -109,5 +126,19 @@ public final class Decimals {
     } catch (NumberFormatException e) {
       throw Errors.outOfRange(SqlType.NUMERIC);
     }
+  }
+
+  public static Optional<BigInteger> parseWhole(String text) {
+    Matcher parts = WHOLE.matcher(text);
+    if (text.length() > MAX_SCALE || !parts.matches()) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, RADIXES.size())
+        .filter(i -> parts.group(i + 2) != null)
+        .mapToObj(
+            i ->
+                new BigInteger(
+                    parts.group(1) + parts.group(i + 2).replace("_", ""), RADIXES.get(i)))
+        .findFirst();
   }
 }

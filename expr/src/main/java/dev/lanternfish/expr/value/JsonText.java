@@ -75,6 +75,10 @@ public final class JsonText {
     };
   }
 
+  public static boolean isContainer(String json) {
+    return shape(json).compareTo(Shape.ARRAY) >= 0;
+  }
+
   public static String validate(String json) {
     read(json, JsonParser::skipChildren);
     return json;

@@ -1,5 +1,7 @@
 package dev.lanternfish.expr.value;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
@@ -34,11 +36,12 @@ public final class JsonValues {
 
   /** An object's key, in quotes. */
   public static String toKey(@Nullable Object value, SqlType type, ZoneId zone) {
-    if (value == null
-        || type.kind() == Kind.ARRAY
-        || type.kind() == Kind.JSON
-        || type.kind() == Kind.JSONB) {
-      throw Errors.invalidParameter("a JSON key must be a scalar, and not null");
+    if (value == null) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+    }
+    if (type.kind() == Kind.ARRAY || type.kind() == Kind.JSON || type.kind() == Kind.JSONB) {
+      throw Errors.invalidParameter("a JSON key must be a scalar");
     }
     String json = toJson(value, type, zone);
     return json.startsWith("\"") ? json : JsonText.quote(json);

@@ -61,14 +61,14 @@ public final class Transcendentals {
     checkPower(base.signum(), exponent.signum(), whole);
     if (base.signum() == 0 || exponent.signum() == 0) {
       return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
-          .setScale(Decimals.resultScale(0, base.scale()));
+          .setScale(
+              exponent.signum() == 0 || whole
+                  ? Decimals.resultScale(0, Math.max(base.scale(), exponent.scale()))
+                  : Decimals.MIN_DIGITS);
     }
     double digits =
         Math.clamp(magnitude(base) * exponent.doubleValue(), -2000, Decimals.MAX_WHOLE_DIGITS);
-    int scale =
-        whole
-            ? Decimals.resultScale(0, base.scale())
-            : Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
+    int scale = Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
     return compute(context -> BigDecimalMath.pow(base, exponent, context), digits, scale);
   }
 

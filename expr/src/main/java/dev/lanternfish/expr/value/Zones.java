@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.value;
 
 import com.google.common.base.Splitter;
+import dev.lanternfish.core.SqlException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -22,7 +23,11 @@ public final class Zones {
    * The zone of AT TIME ZONE, where an offset follows POSIX and so counts hours west of Greenwich.
    */
   public static ZoneId resolve(String name) {
-    return find(name, true).orElseThrow(() -> Errors.invalidParameter("time zone not recognized"));
+    return find(name, true).orElseThrow(Zones::unknown);
+  }
+
+  public static SqlException unknown() {
+    return Errors.invalidParameter("time zone not recognized");
   }
 
   /** The zone at the end of a timestamp, where a bare offset counts hours east. */

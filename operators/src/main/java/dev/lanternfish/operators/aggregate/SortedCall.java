@@ -16,6 +16,7 @@ import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.Spilling;
 import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
@@ -157,7 +158,7 @@ final class SortedCall implements GroupedCall {
             .mapToInt(group -> (int) group - from)
             .toArray();
     range.add(groups, vectors.subList(1, 1 + call.arguments().size()), 0, groups.length);
-    resultMemory.resize(range.bytes(), "the result of " + call.function());
+    Spilling.require(resultMemory, range.bytes(), "the result of " + call.function());
     pending = pending.getRegion(groups.length, size - groups.length);
   }
 

@@ -6,6 +6,7 @@ import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Spilling;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.TopK;
 import io.trino.spi.Page;
@@ -44,7 +45,7 @@ public final class TopRows implements Stage {
       worst = best.getSingleValuePage(node.count() - 1);
       candidates.add(best);
     }
-    memory.resize(candidates.dataBytes() * 2, "ORDER BY with LIMIT");
+    Spilling.require(memory, candidates.dataBytes() * 2, "ORDER BY with LIMIT");
     return Pages.none();
   }
 

@@ -13,6 +13,9 @@ public final class Spilling {
   /** A block's offsets are ints, and its arrays double. */
   private static final long MOST_BYTES = 1 << 30;
 
+  /** What a page of results can take as Java objects. */
+  private static final long PAGE_WORK_BYTES = 8 << 20;
+
   private Spilling() {}
 
   /**
@@ -25,6 +28,18 @@ public final class Spilling {
     }
     memory.forceResize(bytes);
     return bytes < LEAST_BYTES;
+  }
+
+  /**
+   * Records what cannot be spilled, and fails with 53200 if that is much more than a page and is
+   * not free.
+   */
+  public static void require(Reservation memory, long bytes, String what) {
+    if (bytes <= PAGE_WORK_BYTES) {
+      memory.forceResize(bytes);
+    } else {
+      memory.resize(bytes, what);
+    }
   }
 
   public static SpillFile newFile(OperatorContext context) {

@@ -9,6 +9,7 @@ import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Spilling;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.Window;
@@ -77,7 +78,8 @@ public final class Windowing implements Stage {
     Page complete = continues ? Pages.PAUSE : held.take();
     held.add(page, start, last + 1);
     long rows = (long) held.rows() + complete.getPositionCount();
-    partitionMemory.resize(
+    Spilling.require(
+        partitionMemory,
         held.dataBytes()
             + complete.getSizeInBytes()
             + rows * BYTES_PER_ROW_AND_FUNCTION * node.functions().size(),

@@ -1,0 +1,19 @@
+SELECT '{"b": 1.50, "aa": [1e2, true, null], "a": "x\n\u00e9", "b": 2.0}'::jsonb, ' {"a" :  1} '::json, '-0'::jsonb, '"\ud83d\ude00"'::jsonb, '{"a":1}'::json::jsonb, '1.5'::jsonb::int, 'true'::jsonb::bool, '{"a": 1.0}'::jsonb = '{"a": 1}', '[1]'::jsonb < '{}', '"a"'::jsonb < '1'
+SELECT j -> 'a', j ->> 'a', j -> 'b' -> 1, j -> 'b' ->> -1, j -> 'c', j ->> 'c', j -> 'z', j -> 0, j #> '{b,0}', j #>> '{d,e}', j ->> 'd', j #>> '{}', json_typeof(j -> 'b'), json_array_length(j -> 'b'), json_extract_path_text(j, 'd', 'e') FROM (SELECT '{"a": "x\"y", "b": [1.0 , {"k":2},3e1], "c": null, "d": {"e" : false}}'::json AS j) AS t
+SELECT j -> 'a', j ->> 'a', j -> 'b' -> 1, j ->> 'c', j #> '{b,-1}', j ? 'c', j ?| '{z,a}', j ?& '{z,a}', j @> '{"b": [{}]}', j @> '{"b": 1}', j - 'a', j - '{a,b}'::text[], j #- '{b,0}', j || '{"a": 1}', jsonb_strip_nulls(j), jsonb_pretty(j), jsonb_typeof(j), jsonb_extract_path(j, 'd') FROM (SELECT '{"a": "x\"y", "b": [1.0 , {"k":2},3e1], "c": null, "d": {"e" : false}}'::jsonb AS j) AS t
+SELECT '[1, 2]'::jsonb @> '1', '["a"]'::jsonb ? 'a', '[1]'::jsonb || '2', '[1, 2, 3]'::jsonb - -1, '["a", 1]'::jsonb - 'a', jsonb_set('{"a": [1]}', '{a,5}', '2'), jsonb_set('{"a": 1}', '{b}', '2', false), jsonb_set('{"a": {}}', '{a,b}', '"x"'), '1'::jsonb -> 0, jsonb_pretty('{"a": []}'), '"x"'::jsonb #>> '{}'
+SELECT to_json('a"b'::text), to_jsonb(1.50), to_json(ARRAY[1, NULL]), to_json(timestamp '2024-01-02 03:04:05'), to_json(date '2024-01-02'), to_json('nan'::float8), json_build_object('a', 1, 2, NULL, 'c', '{"x":1}'::json), jsonb_build_object('b', true, 'a', ARRAY['x']), json_build_array(1, 'a', NULL), json_build_object(), array_to_json(ARRAY['a']), json_strip_nulls('{"a": null, "b": [null, {"c": null}]}')
+SELECT * FROM jsonb_each('{"a": 1, "b": [2]}')
+SELECT * FROM json_each_text('{"a": "x", "b": null}')
+SELECT * FROM jsonb_array_elements('[1, {"a": 2}]')
+SELECT * FROM json_array_elements_text('["a", null, 1]')
+SELECT * FROM jsonb_object_keys('{"b": 1, "a": 2}')
+SELECT '{"a": }'::json
+SELECT '1 2'::jsonb
+SELECT ''::json
+SELECT '"\u0000"'::jsonb
+SELECT '"a"'::jsonb::int
+SELECT jsonb_array_length('{}')
+SELECT json_build_object('a')
+SELECT json_build_object(NULL, 1)
+SELECT '1'::json = '1'::json

@@ -1,0 +1,69 @@
+package dev.lanternfish.bench.sql;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A Lanternfish cluster and an in-process DuckDB that reads the data files of its tables. */
+final class Engines implements AutoCloseable {
+  final Sql lanternfish;
+  final Sql duckdb;
+  private final Path dir;
+
+  Engines(LocalCluster cluster, Path dir) throws IOException, SQLException {
+    this.dir = dir;
+    lanternfish = new Sql(cluster.connect(0));
+    duckdb = new Sql(DriverManager.getConnection("jdbc:duckdb:"));
+    duckdb.run("SET autoinstall_known_extensions = false");
+    duckdb.run("SET threads = " + Runtime.getRuntime().availableProcessors());
+    // Lanternfish keeps no file contents between statements either.
+    duckdb.run("SET enable_external_file_cache = false");
+    duckdb.run("SET parquet_metadata_cache = true");
+  }
+
+  /**
+   * Makes a table from the Parquet files that {@code write} puts in a directory, unless an earlier
+   * run has.
+   */
+  void load(String table, String options, Consumer<Path> write) throws IOException, SQLException {
+    Path link = dir.resolve(table);
+    if (!Files.exists(link)) {
+      System.out.println("Loading " + table);
+      Path source = dir.resolve("source");
+      write.accept(source);
+      List<Path> before = tableDirectories();
+      lanternfish.run(
+          "CREATE TABLE %s %s AS SELECT * FROM read_parquet(%s)"
+              .formatted(table, options, Sql.literal(source.resolve("*.parquet"))));
+      MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
+      Files.createSymbolicLink(
+          link,
+          tableDirectories().stream()
+              .filter(path -> !before.contains(path))
+              .findFirst()
+              .orElseThrow());
+    }
+    duckdb.run(
+        "CREATE VIEW %s AS SELECT * FROM read_parquet(%s, hive_partitioning = false)"
+            .formatted(table, Sql.literal(link.toRealPath().resolve("data/**/*.parquet"))));
+  }
+
+  private List<Path> tableDirectories() throws IOException {
+    return MoreFiles.listFiles(Files.createDirectories(dir.resolve("store/tables")));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (duckdb) {
+      lanternfish.close();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.lanternfish.bench.sql;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.math.DoubleMath;
+import com.google.common.math.Quantiles;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The median times of one query on the two engines, whose answers agreed in every run. */
+record Timing(double lanternfishMillis, double duckdbMillis) {
+  /** DuckDB averages and divides decimals as doubles. */
+  private static final double TOLERANCE = 1e-9;
+
+  /** The engines take turns. The first {@code warmups} rounds are not timed. */
+  static Timing of(Engines engines, String query, int warmups, int runs) throws SQLException {
+    List<Double> ours = new ArrayList<>();
+    List<Double> theirs = new ArrayList<>();
+    for (int round = 0; round < warmups + runs; round++) {
+      List<@Nullable Object> actual = run(engines.lanternfish, query, ours);
+      List<@Nullable Object> expected = run(engines.duckdb, query, theirs);
+      checkState(
+          actual.size() == expected.size()
+              && IntStream.range(0, actual.size())
+                  .allMatch(i -> agree(actual.get(i), expected.get(i))),
+          "the answers differ: %s",
+          query);
+    }
+    return new Timing(
+        Quantiles.median().compute(ours.subList(warmups, ours.size())),
+        Quantiles.median().compute(theirs.subList(warmups, theirs.size())));
+  }
+
+  double ratio() {
+    return lanternfishMillis / duckdbMillis;
+  }
+
+  /** All the values, row after row. */
+  private static List<@Nullable Object> run(Sql engine, String query, List<Double> millis)
+      throws SQLException {
+    long start = System.nanoTime();
+    List<@Nullable Object> values = new ArrayList<>();
+    try (Statement statement = engine.connection().createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      int columns = rows.getMetaData().getColumnCount();
+      while (rows.next()) {
+        for (int column = 1; column <= columns; column++) {
+          values.add(rows.getObject(column));
+        }
+      }
+    }
+    millis.add((System.nanoTime() - start) / 1e6);
+    return values;
+  }
+
+  private static boolean agree(@Nullable Object actual, @Nullable Object expected) {
+    return actual instanceof Number a && expected instanceof Number b
+        ? DoubleMath.fuzzyEquals(
+            a.doubleValue(), b.doubleValue(), Math.abs(b.doubleValue()) * TOLERANCE)
+        : Objects.toString(actual).equals(Objects.toString(expected));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.lanternfish.expr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.expr.Expr.Form;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.DictionaryBlock;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PageProcessorTest {
+  static final StatementContext CONTEXT =
+      new StatementContext(
+          "test",
+          "coordinator",
+          "ana",
+          false,
+          Instant.EPOCH,
+          ZoneOffset.UTC,
+          ModelSettings.DEFAULT);
+  private static final Expr TEXT = new Expr.ColumnRef(0, SqlType.TEXT);
+  private static final Expr NUMBER = Casts.coerce(TEXT, SqlType.INTEGER, CastContext.EXPLICIT);
+
+  @Test
+  void aGuardKeepsRowsFromWhatWouldFailOnThem() {
+    Expr digits = Functions.call("~", List.of(TEXT, literal("^\\d+$")));
+    Expr guarded =
+        new Expr.Special(
+            Form.AND,
+            List.of(digits, Functions.call(">", List.of(NUMBER, literal("1")))),
+            SqlType.BOOLEAN);
+    Expr chosen =
+        new Expr.Special(
+            Form.CASE,
+            List.of(digits, NUMBER, new Expr.Constant(SqlType.INTEGER, -1L)),
+            SqlType.INTEGER);
+    Block texts = Values.block(SqlType.TEXT, Arrays.asList("7", "x", null, "0"));
+    assertThat(evaluate(guarded, texts)).containsExactly(true, false, null, false);
+    assertThat(evaluate(chosen, texts)).containsExactly(7L, -1L, -1L, 0L);
+  }
+
+  @Test
+  void aDictionaryEntryThatNoRowUsesCannotFail() {
+    Block dictionary = Values.block(SqlType.TEXT, List.of("x", "5"));
+    assertThat(evaluate(NUMBER, DictionaryBlock.create(5, dictionary, new int[] {1, 1, 1, 1, 1})))
+        .containsOnly(5L)
+        .hasSize(5);
+  }
+
+  @Test
+  void anErrorDoesNotQuoteATablesText() {
+    assertThatThrownBy(
+            () -> evaluate(NUMBER, Values.block(SqlType.TEXT, List.of("my card number"))))
+        .hasMessage("invalid input syntax for type integer");
+  }
+
+  @Test
+  void aVolatileCallIsMadeForEachRow() {
+    Expr salted = Functions.call("||", List.of(TEXT, Functions.call("gen_random_uuid", List.of())));
+    assertThat(
+            evaluate(
+                salted, RunLengthEncodedBlock.create(Values.block(SqlType.TEXT, List.of("a")), 20)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aColumnIsNotLoadedWhenNoRowPasses() {
+    Page withoutSecondColumn = new Page(Values.block(SqlType.TEXT, List.of("closed")));
+    Expr open = Functions.call("=", List.of(TEXT, literal("open")));
+    assertThat(
+            new PageProcessor(open, List.of(new Expr.ColumnRef(1, SqlType.TEXT)), CONTEXT)
+                .process(withoutSecondColumn)
+                .getPositionCount())
+        .isZero();
+  }
+
+  @Test
+  void foldingLeavesAComparisonThatAScanCanPruneOn() {
+    Expr day = new Expr.ColumnRef(0, SqlType.DATE);
+    Expr midnight = Casts.coerce(literal("1970-01-03"), SqlType.TIMESTAMP, CastContext.IMPLICIT);
+    assertThat(
+            ConstantFolder.fold(Functions.call("<", List.of(day, midnight)), CONTEXT).arguments())
+        .containsExactly(day, new Expr.Constant(SqlType.DATE, 2L));
+  }
+
+  @Test
+  void patternsThatWouldBacktrackForYearsEnd() {
+    Block text = Values.block(SqlType.TEXT, List.of("a".repeat(5000) + "!"));
+    assertThat(evaluate(Functions.call("~", List.of(TEXT, literal("^(a+)+$"))), text))
+        .containsExactly(false);
+    assertThat(evaluate(Functions.call("~~", List.of(TEXT, literal("%a".repeat(40) + "%b"))), text))
+        .containsExactly(false);
+    assertThatThrownBy(
+            () ->
+                evaluate(Functions.call("~", List.of(TEXT, literal("((a{200}){200}){200}"))), text))
+        .hasMessageContaining("too complex");
+  }
+
+  @Test
+  void countsTokensAndComparesEmbeddings() {
+    assertThat(
+            evaluate(
+                Functions.call("ai_count_tokens", List.of(TEXT)),
+                Values.block(SqlType.TEXT, List.of("", "hello world"))))
+        .containsExactly(0L, 2L);
+    SqlType vector = SqlType.arrayOf(SqlType.REAL);
+    Expr similarity =
+        Functions.call(
+            "cosine_similarity", List.of(new Expr.ColumnRef(0, vector), literal("{3,4}")));
+    assertThat(
+            evaluate(
+                similarity,
+                Values.block(
+                    vector, List.of(List.of(6.0, 8.0), List.of(1.0, 0.0), List.of(0.0, 0.0)))))
+        .containsExactly(1.0, 0.6, null);
+    assertThatThrownBy(() -> evaluate(similarity, Values.block(vector, List.of(List.of(1.0)))))
+        .hasMessageContaining("different dimensions");
+  }
+
+  private static Expr literal(String text) {
+    return new Expr.Constant(SqlType.UNKNOWN, text);
+  }
+
+  private static List<Object> evaluate(Expr expr, Block column) {
+    return Values.readAll(
+        expr.type(),
+        new PageProcessor(null, List.of(expr), CONTEXT).process(new Page(column)).getBlock(0));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.lanternfish.operators;
+
+import static dev.lanternfish.operators.Tasks.assertSameRows;
+import static dev.lanternfish.operators.Tasks.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.operators.Tasks.Memory;
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.AggregateCall;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.SortKey;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AggregationTest {
+  private static final List<SqlType> TYPES = List.of(SqlType.TEXT, SqlType.BIGINT);
+
+  @AutoClose private final Tasks tasks = new Tasks();
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @EnumSource
+  void groupsAreRightWhateverFitsInMemory(Memory memory) {
+    List<AggregateCall> calls =
+        List.of(
+            call("count", false, List.of()),
+            call("sum", false, List.of()),
+            call("max", false, List.of()));
+    check(
+        rows(150_000, 90_000),
+        calls,
+        memory,
+        values ->
+            row(
+                (long) values.size(),
+                values.stream().map(BigDecimal::valueOf).reduce(BigDecimal.ZERO, BigDecimal::add),
+                Collections.max(values)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void distinctAndOrderedCallsSpillToo(Memory memory) {
+    List<AggregateCall> calls =
+        List.of(
+            call("count", true, List.of()),
+            call("array_agg", false, List.of(new SortKey(1, true, true))));
+    for (int groups : List.of(3, 60_000)) {
+      check(
+          rows(100_000, groups),
+          calls,
+          memory,
+          values ->
+              row(
+                  values.stream().distinct().count(),
+                  values.stream().sorted(Comparator.reverseOrder()).toList()));
+    }
+  }
+
+  @Test
+  void noValueIsMistakenForNullOrForAnother() {
+    List<List<Object>> keys = new ArrayList<>(List.of(row((Object) null)));
+    for (long high : List.of(0L, 1L, -1L, 0x8000_0000L, 0x8000_0001L)) {
+      LongStream.of(0, 1, 0x7FFF_FFFFL, 0xFFFF_FFFFL, 0x85EB_CA6BL)
+          .forEach(low -> keys.add(row(high << 32 | low)));
+    }
+    PlanNode twice =
+        tasks.input(List.of(SqlType.BIGINT), Stream.concat(keys.stream(), keys.stream()).toList());
+    assertSameRows(
+        tasks.run(
+            new Aggregate(twice, Aggregate.Step.SINGLE, List.of(0), List.of()), Memory.AMPLE, dir),
+        keys);
+  }
+
+  private void check(
+      List<List<Object>> rows,
+      List<AggregateCall> calls,
+      Memory memory,
+      Function<List<Long>, List<Object>> reference) {
+    Map<Object, List<Long>> groups = new HashMap<>();
+    rows.forEach(
+        row -> groups.computeIfAbsent(row.get(0), _ -> new ArrayList<>()).add((Long) row.get(1)));
+    List<List<Object>> expected =
+        groups.entrySet().stream()
+            .map(
+                group ->
+                    Stream.concat(
+                            Stream.of(group.getKey()), reference.apply(group.getValue()).stream())
+                        .toList())
+            .toList();
+    assertSameRows(
+        tasks.run(
+            new Aggregate(tasks.input(TYPES, rows), Aggregate.Step.SINGLE, List.of(0), calls),
+            memory,
+            dir),
+        expected);
+    assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
+  private static AggregateCall call(String function, boolean distinct, List<SortKey> order) {
+    SqlType type = Functions.resolve(function, List.of(SqlType.BIGINT)).result();
+    return new AggregateCall(
+        function, List.of(1), List.of(SqlType.BIGINT), distinct, null, order, type, type);
+  }
+
+  /** Short, long and NULL keys, with values whose sums overflow a long. */
+  private static List<List<Object>> rows(int count, int groups) {
+    Random random = new Random(groups);
+    return random
+        .ints(count, 0, groups)
+        .mapToObj(
+            key ->
+                row(
+                    key == 0 ? null : (key % 2 == 0 ? "" : "a longer key ") + key,
+                    Long.MAX_VALUE - random.nextLong(5000)))
+        .toList();
+  }
+}
