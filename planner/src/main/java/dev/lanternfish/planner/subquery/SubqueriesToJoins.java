@@ -71,10 +71,10 @@ public final class SubqueriesToJoins {
       case RIGHT ->
           ofJoin(new Rel.Join(JoinKind.LEFT, join.right(), join.left(), join.condition()));
       case LEFT -> {
-        if (!Terms.uses(nested, Rels.variables(join.right()))) {
+        if (!Terms.uses(nested, Rels.variables(join.right())) && !Terms.hasCalls(nested)) {
           SubqueriesToJoins left = new SubqueriesToJoins(join.left());
-          Term condition = left.replaceAll(join.condition(), Lazy.Wanted.WHETHER_TRUE);
-          yield Rels.rejoin(join, left.input, join.right(), List.of(condition));
+          Term condition = left.replaceAll(nested, Lazy.Wanted.WHETHER_TRUE);
+          yield Rels.rejoin(join, left.input, join.right(), List.of(Logic.and(plain), condition));
         }
         boolean lateral = Terms.uses(nested, Rels.variables(join.left()));
         yield Rels.rejoin(
