@@ -65,9 +65,7 @@ public final class PageCodec {
     }
 
     @Override
-    public void writeBlock(SliceOutput out, Block original) {
-      Block block =
-          original instanceof DictionaryBlock dictionary ? dictionary.compact() : original;
+    public void writeBlock(SliceOutput out, Block block) {
       for (int tag = 0; tag < ENCODINGS.size(); tag++) {
         BlockEncoding encoding = ENCODINGS.get(tag);
         if (encoding.getBlockClass() == block.getClass()) {

@@ -1,0 +1,135 @@
+package dev.lanternfish.acceptance.execution;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A lost worker costs time, and never a row, a wrong row or a repeated one. */
+class RecoveryTest {
+  private static final int FILES = 12;
+  private static final int ROWS = 6000;
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1).withModels(1500);
+  private static final Rig rig = new Rig(cluster);
+  private Sql sql;
+  private LocalNode victim;
+
+  @BeforeAll
+  static void load() throws Exception {
+    rig.createTickets("tickets", FILES, ROWS / FILES);
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE numbers (id bigint)");
+      for (int file = 0; file < 3; file++) {
+        sql.run("INSERT INTO numbers SELECT generate_series(1, 300000)");
+      }
+    }
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    cluster.nodes().up();
+    sql = rig.connectCold();
+    Rig.eventually().until(() -> sql.number("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'active'") == 3);
+    victim = rig.workers().getFirst();
+    cluster.gateway().reset();
+  }
+
+  @AfterEach
+  void disconnect() throws Exception {
+    sql.close();
+  }
+
+  private Future<List<List<String>>> startAndRunAWhile(String... statements) {
+    Future<List<List<String>>> running =
+        Rig.inBackground(
+            () -> {
+              for (String statement : List.of(statements).subList(0, statements.length - 1)) {
+                sql.run(statement);
+              }
+              return sql.rows(statements[statements.length - 1]);
+            });
+    Rig.eventually().until(() -> rig.calls() > ROWS / 6);
+    return running;
+  }
+
+  private Future<List<List<String>>> startWriting(String table) {
+    return startAndRunAWhile(
+        "CREATE TABLE %s AS SELECT id, ai_summarize(body) FROM tickets".formatted(table), "SELECT * FROM " + table);
+  }
+
+  private static void assertEveryRowOnce(Future<List<List<String>>> result) throws Exception {
+    assertThat(result.get(3, MINUTES)).hasSize(ROWS);
+    Rig.assertOwnAnswers(result.get());
+  }
+
+  @Test
+  void aWriteOutlivesAKilledWorker() throws Exception {
+    Future<List<List<String>>> result = startWriting("after_kill");
+    victim.kill();
+    assertEveryRowOnce(result);
+  }
+
+  @Test
+  void aFrozenWorkerThatWakesAddsNoRows() throws Exception {
+    Future<List<List<String>>> result = startWriting("after_freeze");
+    Rig.signal("STOP", victim);
+    try (Sql other = cluster.connect()) {
+      Rig.eventually().until(() -> other.number("SELECT count(*) FROM system.nodes WHERE role = 'worker'") == 2);
+    } finally {
+      Rig.signal("CONT", victim);
+    }
+    assertEveryRowOnce(result);
+  }
+
+  @Test
+  void aPlannedStopPaysForNothingTwice() throws Exception {
+    sql.run("SET model_hedging = 'off'");
+    Future<List<List<String>>> result = startWriting("after_drain");
+    ProcessHandle process = victim.process().orElseThrow();
+    process.destroy();
+    assertEveryRowOnce(result);
+    process.onExit().get(2, MINUTES);
+    assertThat(cluster.gateway().stats().answered).isLessThan(ROWS + ROWS / 50);
+  }
+
+  @Test
+  void aQueryWithExchangesIsReplayed() throws Exception {
+    Future<List<List<String>>> result =
+        startAndRunAWhile("SELECT min(id), ai_summarize(body) AS summary FROM tickets GROUP BY summary ORDER BY 1");
+    victim.kill();
+    assertEveryRowOnce(result);
+  }
+
+  @Test
+  void onceRowsHaveLeftTheErrorIsRetryable() throws Exception {
+    sql.connection().setAutoCommit(false);
+    try (Statement statement = sql.connection().createStatement()) {
+      statement.setFetchSize(1000);
+      ResultSet rows = statement.executeQuery("SELECT id, repeat('x', 100) || id FROM numbers ORDER BY 2");
+      for (LocalNode worker : rig.workers().subList(0, 2)) {
+        worker.kill();
+      }
+      assertThatThrownBy(
+              () -> {
+                while (rows.next()) {
+                  assertThat(rows.getLong(1)).isPositive();
+                }
+              })
+          .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+    }
+  }
+}
