@@ -33,7 +33,11 @@ class CancelTest {
   @BeforeAll
   static void load() throws Exception {
     rig.createTickets("tickets", 4, 50_000);
-    cluster.gateway().configure(Map.of("median", "50ms", "tail_share", 0.1, "tail_min", "10000s", "tail_max", "10000s"));
+    cluster
+        .gateway()
+        .configure(
+            Map.of(
+                "median", "50ms", "tail_share", 0.1, "tail_min", "10000s", "tail_max", "10000s"));
   }
 
   @BeforeEach
@@ -56,7 +60,8 @@ class CancelTest {
   private static void assertFailsWith(String state, Future<?> running) {
     assertThatThrownBy(() -> running.get(1, MINUTES))
         .cause()
-        .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(state));
   }
 
   private static void assertStopped(Instant ended, Duration freedWithin) throws Exception {
@@ -65,13 +70,16 @@ class CancelTest {
         .until(
             () -> {
               Instant asked = Instant.now();
-              boolean held = cluster.gateway().stats().inFlight > 0 || rig.workerMetric(Rig.BUFFERED_BYTES) > 0;
+              boolean held =
+                  cluster.gateway().stats().inFlight > 0
+                      || rig.workerMetric(Rig.BUFFERED_BYTES) > 0;
               lastHeld[0] = held ? asked : lastHeld[0];
               return !held;
             });
     assertThat(lastHeld[0]).isBefore(ended.plus(freedWithin));
     Rig.settled(rig::calls);
-    assertThat(Instant.ofEpochMilli((long) (cluster.gateway().stats().lastArrival * 1000))).isBefore(ended.plus(PROMISED));
+    assertThat(Instant.ofEpochMilli((long) (cluster.gateway().stats().lastArrival * 1000)))
+        .isBefore(ended.plus(PROMISED));
   }
 
   @Test
@@ -91,7 +99,8 @@ class CancelTest {
 
   @Test
   void aSatisfiedLimit() throws Exception {
-    assertThat(sql.rows("SELECT id FROM tickets WHERE ai_filter(body, 'late?') LIMIT 3")).hasSize(3);
+    assertThat(sql.rows("SELECT id FROM tickets WHERE ai_filter(body, 'late?') LIMIT 3"))
+        .hasSize(3);
     assertStopped(Instant.now(), PROMISED);
   }
 
@@ -99,7 +108,9 @@ class CancelTest {
   void anErrorOnOneWorker() throws Exception {
     assertFailsWith(
         "22012",
-        Rig.inBackground(() -> sql.rows("SELECT sum(length(ai_summarize(body)) / (id / 100 - 3)) FROM tickets")));
+        Rig.inBackground(
+            () ->
+                sql.rows("SELECT sum(length(ai_summarize(body)) / (id / 100 - 3)) FROM tickets")));
     assertStopped(Instant.now(), PROMISED);
   }
 

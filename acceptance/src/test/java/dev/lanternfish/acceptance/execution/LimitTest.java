@@ -26,7 +26,9 @@ class LimitTest {
   private static final int ROWS = 200_000;
   private static final int TRUE_PERCENT = 20;
 
-  @AutoClose private static final TestCluster cluster = TestCluster.start(WORKERS, 1).withModels(2000);
+  @AutoClose
+  private static final TestCluster cluster = TestCluster.start(WORKERS, 1).withModels(2000);
+
   private static final Rig rig = new Rig(cluster);
   private Sql sql;
 
@@ -53,7 +55,13 @@ class LimitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"LIMIT 100", "LIMIT 100 OFFSET 70000", "ORDER BY id DESC LIMIT 100 OFFSET 5", "WHERE id % 1999 = 0 LIMIT 100"})
+  @ValueSource(
+      strings = {
+        "LIMIT 100",
+        "LIMIT 100 OFFSET 70000",
+        "ORDER BY id DESC LIMIT 100 OFFSET 5",
+        "WHERE id % 1999 = 0 LIMIT 100"
+      })
   void aCallInTheSelectListIsMadeOnlyForTheRowsReturned(String tail) throws Exception {
     List<List<String>> rows = sql.rows("SELECT id, ai_summarize(body) FROM tickets " + tail);
     assertThat(rows).hasSize(100);
@@ -64,15 +72,19 @@ class LimitTest {
   @Test
   void aPredicateThatAcceptsEverythingStaysWithinTheSlack() throws Exception {
     cluster.gateway().configure(Map.of("true_percent", 100));
-    assertThat(sql.rows("SELECT id FROM tickets WHERE ai_filter(body, 'any?') LIMIT 50")).hasSize(50);
+    assertThat(sql.rows("SELECT id FROM tickets WHERE ai_filter(body, 'any?') LIMIT 50"))
+        .hasSize(50);
     assertThat(rig.calls()).isBetween(50L, 50L + SLACK);
   }
 
   @Test
   void underOrderByThePredicateIsAskedInOrder() throws Exception {
     List<List<String>> rows =
-        sql.rows("SELECT id, ai_summarize(body) FROM tickets WHERE ai_filter(body, 'late?') ORDER BY id LIMIT 30");
-    assertThat(rows).extracting(row -> Long.valueOf(row.getFirst())).isEqualTo(qualifying().limit(30).boxed().toList());
+        sql.rows(
+            "SELECT id, ai_summarize(body) FROM tickets WHERE ai_filter(body, 'late?') ORDER BY id LIMIT 30");
+    assertThat(rows)
+        .extracting(row -> Long.valueOf(row.getFirst()))
+        .isEqualTo(qualifying().limit(30).boxed().toList());
     Rig.assertOwnAnswers(rows);
     // Were one more asked about, more than the limit and the slack would not have been rejected.
     long lastAllowed = qualifying().skip(30 + SLACK).findFirst().orElseThrow() - 1;
@@ -81,9 +93,12 @@ class LimitTest {
 
   @Test
   void fewerQualifyingRowsThanTheLimitAreAllReturned() throws Exception {
-    assertThat(sql.rows("SELECT id FROM tickets WHERE id <= 300 AND ai_filter(body, 'late?') LIMIT 1000"))
+    assertThat(
+            sql.rows(
+                "SELECT id FROM tickets WHERE id <= 300 AND ai_filter(body, 'late?') LIMIT 1000"))
         .extracting(row -> Long.valueOf(row.getFirst()))
-        .containsExactlyInAnyOrderElementsOf(qualifying().takeWhile(id -> id <= 300).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(
+            qualifying().takeWhile(id -> id <= 300).boxed().toList());
     assertThat(rig.calls()).isEqualTo(300);
   }
 

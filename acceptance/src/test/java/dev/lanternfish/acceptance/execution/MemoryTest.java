@@ -63,14 +63,16 @@ class MemoryTest {
   }
 
   @Test
-  void aStalledGatewayStopsAScanOfFiveGigabytes() throws Exception {
+  void aStalledGatewayStopsAScanOfMoreTextThanTheWorkerHasMemory() throws Exception {
     try (Sql sql = rig.connectCold();
         Sql other = cluster.connect()) {
-      sql.run("CREATE TABLE long_tickets AS SELECT id, body || repeat('x', 100000) AS body FROM tickets");
+      sql.run(
+          "CREATE TABLE long_tickets AS SELECT id, body || repeat('x', 100000) AS body FROM tickets WHERE id <= 12000");
       cluster.gateway().configure(Map.of("stalled", true));
       Rig.inBackground(() -> sql.rows("SELECT id, body, ai_summarize(body) FROM long_tickets"));
       assertThat(Rig.settled(rig::calls)).isLessThan(2000);
-      assertThat(Rig.settled(() -> rig.workerMetric(Rig.BUFFERED_BYTES))).isLessThan(BUDGET.operatorBytes());
+      assertThat(Rig.settled(() -> rig.workerMetric(Rig.BUFFERED_BYTES)))
+          .isLessThan(BUDGET.operatorBytes());
       assertThat(other.number("SELECT sum(id) FROM tickets")).isEqualTo(ROWS * (ROWS + 1.0) / 2);
       sql.connection().unwrap(PGConnection.class).cancelQuery();
     }
@@ -83,7 +85,8 @@ class MemoryTest {
           sql.connection()
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyOut("COPY (SELECT repeat('x', 1000), ai_summarize(body) FROM tickets) TO STDOUT");
+              .copyOut(
+                  "COPY (SELECT repeat('x', 1000), ai_summarize(body) FROM tickets) TO STDOUT");
       assertThat(Rig.settled(rig::calls)).isLessThan(ROWS / 2);
       assertThat(copy.readFromCopy()).isNotEmpty();
       sql.connection().abort(Runnable::run);
@@ -111,8 +114,13 @@ class MemoryTest {
             .toList();
     try (Sql sql = cluster.connect()) {
       Rig.eventually()
-          .until(() -> sql.number("SELECT count(*) FROM system.queries WHERE state IN ('queued', 'running')") > statements);
-      assertThat(Rig.settled(rig::calls)).isLessThan(statements * rowsEach);
+          .until(
+              () ->
+                  sql.number(
+                          "SELECT count(*) FROM system.queries WHERE state IN ('queued', 'running')")
+                      > statements);
+      assertThat(Rig.settled(() -> cluster.gateway().stats().distinctInputs))
+          .isLessThan(statements * rowsEach);
       assertThat(sql.number("SELECT sum(id) FROM tickets")).isEqualTo(ROWS * (ROWS + 1.0) / 2);
     }
     assertThat(rig.workerMetric(THREADS)).isLessThan(threadsBefore + statements / 2);

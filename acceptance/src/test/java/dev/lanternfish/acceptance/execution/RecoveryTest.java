@@ -43,7 +43,12 @@ class RecoveryTest {
   void connect() throws Exception {
     cluster.nodes().up();
     sql = rig.connectCold();
-    Rig.eventually().until(() -> sql.number("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'active'") == 3);
+    Rig.eventually()
+        .until(
+            () ->
+                sql.number(
+                        "SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'active'")
+                    == 3);
     victim = rig.workers().getFirst();
     cluster.gateway().reset();
   }
@@ -68,7 +73,8 @@ class RecoveryTest {
 
   private Future<List<List<String>>> startWriting(String table) {
     return startAndRunAWhile(
-        "CREATE TABLE %s AS SELECT id, ai_summarize(body) FROM tickets".formatted(table), "SELECT * FROM " + table);
+        "CREATE TABLE %s AS SELECT id, ai_summarize(body) FROM tickets".formatted(table),
+        "SELECT * FROM " + table);
   }
 
   private static void assertEveryRowOnce(Future<List<List<String>>> result) throws Exception {
@@ -88,7 +94,9 @@ class RecoveryTest {
     Future<List<List<String>>> result = startWriting("after_freeze");
     Rig.signal("STOP", victim);
     try (Sql other = cluster.connect()) {
-      Rig.eventually().until(() -> other.number("SELECT count(*) FROM system.nodes WHERE role = 'worker'") == 2);
+      Rig.eventually()
+          .until(
+              () -> other.number("SELECT count(*) FROM system.nodes WHERE role = 'worker'") == 2);
     } finally {
       Rig.signal("CONT", victim);
     }
@@ -109,7 +117,8 @@ class RecoveryTest {
   @Test
   void aQueryWithExchangesIsReplayed() throws Exception {
     Future<List<List<String>>> result =
-        startAndRunAWhile("SELECT min(id), ai_summarize(body) AS summary FROM tickets GROUP BY summary ORDER BY 1");
+        startAndRunAWhile(
+            "SELECT min(id), ai_summarize(body) AS summary FROM tickets GROUP BY summary ORDER BY 1");
     victim.kill();
     assertEveryRowOnce(result);
   }
@@ -119,7 +128,8 @@ class RecoveryTest {
     sql.connection().setAutoCommit(false);
     try (Statement statement = sql.connection().createStatement()) {
       statement.setFetchSize(1000);
-      ResultSet rows = statement.executeQuery("SELECT id, repeat('x', 100) || id FROM numbers ORDER BY 2");
+      ResultSet rows =
+          statement.executeQuery("SELECT id, repeat('x', 100) || id FROM numbers ORDER BY 2");
       for (LocalNode worker : rig.workers().subList(0, 2)) {
         worker.kill();
       }
@@ -129,7 +139,8 @@ class RecoveryTest {
                   assertThat(rows.getLong(1)).isPositive();
                 }
               })
-          .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
     }
   }
 }

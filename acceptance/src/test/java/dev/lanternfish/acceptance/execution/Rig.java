@@ -52,7 +52,10 @@ record Rig(TestCluster cluster) {
   static void assertOwnAnswers(List<List<String>> rows) {
     assertThat(rows).extracting(List::getFirst).doesNotHaveDuplicates();
     assertThat(rows)
-        .allSatisfy(row -> assertThat(row.get(1)).isEqualTo(Answers.to(body(Long.parseLong(row.getFirst()))).text()));
+        .allSatisfy(
+            row ->
+                assertThat(row.get(1))
+                    .isEqualTo(Answers.to(body(Long.parseLong(row.getFirst()))).text()));
   }
 
   /** Ids from 1, each with a body of its own, in so many files. */
@@ -94,7 +97,8 @@ record Rig(TestCluster cluster) {
                 .filter(each -> each.startsWith(name))
                 .findFirst()
                 .orElseThrow();
-        largest = Math.max(largest, (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))));
+        largest =
+            Math.max(largest, (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))));
       }
     }
     return largest;
@@ -102,6 +106,7 @@ record Rig(TestCluster cluster) {
 
   static void signal(String name, LocalNode node) throws IOException, InterruptedException {
     String pid = Long.toString(node.process().orElseThrow().pid());
-    assertThat(new ProcessBuilder("bash", "-c", "kill -\"$0\" \"$1\"", name, pid).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("bash", "-c", "kill -\"$0\" \"$1\"", name, pid).start().waitFor())
+        .isZero();
   }
 }

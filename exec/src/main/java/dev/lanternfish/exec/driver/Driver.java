@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class Driver {
   private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
+  private static final long MAX_PAGE_BYTES = 4 << 20;
+
   enum Turn {
     RUNNABLE,
     BLOCKED,
@@ -27,13 +29,30 @@ final class Driver {
     final Operator operator;
     final OperatorContext context;
     final int node;
-    boolean toldToFinish;
+    @Nullable Page rest;
     @Nullable CompletableFuture<?> lastBlocked;
 
     Link(Operator operator, OperatorContext context, int node) {
       this.operator = operator;
       this.context = context;
       this.node = node;
+    }
+
+    boolean isFinished() {
+      return rest == null && operator.isFinished();
+    }
+
+    /** A page may repeat one long value by reference, and the next operator may copy each row. */
+    @Nullable Page output() {
+      Page page = rest == null ? operator.getOutput() : rest;
+      rest = null;
+      if (page == null || page.getPositionCount() <= 1 || page.getSizeInBytes() <= MAX_PAGE_BYTES) {
+        return page;
+      }
+      int all = page.getPositionCount();
+      int rows = Math.clamp(all * (MAX_PAGE_BYTES / 2) / page.getSizeInBytes(), 1, all - 1);
+      rest = page.getRegion(rows, all - rows);
+      return page.getRegion(0, rows);
     }
   }
 
@@ -94,30 +113,31 @@ final class Driver {
   }
 
   private boolean movePages() {
+    Link last = links.getLast();
     boolean moved = false;
-    for (int i = first; i < links.size(); i++) {
+    for (int i = first; i + 1 < links.size(); i++) {
       Link link = links.get(i);
-      Link next = i + 1 < links.size() ? links.get(i + 1) : null;
-      if (!link.operator.isFinished() && (next == null || next.operator.needsInput())) {
-        Page page = link.operator.getOutput();
-        if (page != null && next != null && page.getPositionCount() > 0) {
+      Operator next = links.get(i + 1).operator;
+      if (!link.isFinished() && next.needsInput()) {
+        Page page = link.output();
+        if (page != null && page.getPositionCount() > 0) {
           if (link.node >= 0) {
             rowsByNode.addAndGet(link.node, page.getPositionCount());
           }
-          next.operator.addInput(page);
+          next.addInput(page);
         }
         moved |= page != null || link.operator.isWorking();
       }
-      if (link.operator.isFinished()) {
-        closeBefore(i + 1 == links.size() ? i : i + 1);
-        if (next != null && !next.toldToFinish) {
-          next.toldToFinish = true;
-          next.operator.finish();
-        }
+      if (link.isFinished()) {
+        closeBefore(i + 1);
+        next.finish();
         moved = true;
       }
     }
-    return moved;
+    if (!last.isFinished()) {
+      moved |= last.operator.getOutput() != null || last.operator.isWorking();
+    }
+    return moved || last.isFinished();
   }
 
   /** A wait that has ended since the last look earns another turn, so no wake-up is lost. */

@@ -53,7 +53,9 @@ public final class StreamingOperators implements OperatorPlanner {
 
   private static Operator transforming(Transform transform, StatementContext statement) {
     PageProcessor processor = transform.compile(statement);
-    return StreamingOperator.mapping(processor::process);
+    return transform.mayInflate()
+        ? new StreamingOperator(new SlicedPages(processor))
+        : StreamingOperator.mapping(processor::process);
   }
 
   private static Operator source(ValueRows values, StatementContext statement) {

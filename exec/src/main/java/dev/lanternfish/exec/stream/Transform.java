@@ -8,25 +8,49 @@ import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A projection over a filter, either of which may be absent. They are evaluated as one. */
 public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projections) {
+  private static final Set<String> INFLATING_FUNCTIONS =
+      Set.of("repeat", "lpad", "rpad", "format", "array_fill", "replace", "regexp_replace");
+  private static final int LONG_TEXT = 512;
+
   /** As much of the top of a plan as makes one transform, which may be nothing. */
   public static Transform of(PlanNode node) {
     PlanNode below = node instanceof Project project ? project.input() : node;
     List<Expr> projections =
         node instanceof Project project ? project.expressions() : columns(node.types());
-    return below instanceof Filter filter
-        ? new Transform(filter.input(), filter.condition(), projections)
-        : new Transform(below, null, projections);
+    if (!(below instanceof Filter filter)) {
+      return new Transform(below, null, projections);
+    }
+    // Left alone, the filter can still join a scan, and keep it from decoding columns.
+    return projections.stream().anyMatch(Transform::mayInflate)
+        ? new Transform(filter, null, projections)
+        : new Transform(filter.input(), filter.condition(), projections);
   }
 
   private static List<Expr> columns(List<SqlType> types) {
     return IntStream.range(0, types.size())
         .<Expr>mapToObj(column -> new Expr.ColumnRef(column, types.get(column)))
         .toList();
+  }
+
+  /** Whether a page of ordinary size might not fit in memory once these expressions have run. */
+  public boolean mayInflate() {
+    return (filter != null && mayInflate(filter))
+        || projections.stream().anyMatch(Transform::mayInflate);
+  }
+
+  private static boolean mayInflate(Expr expression) {
+    return switch (expression) {
+      case Expr.Constant constant ->
+          constant.value() instanceof String text && text.length() > LONG_TEXT;
+      case Expr.Call call when INFLATING_FUNCTIONS.contains(call.function()) -> true;
+      default -> expression.arguments().stream().anyMatch(Transform::mayInflate);
+    };
   }
 
   public PageProcessor compile(StatementContext statement) {

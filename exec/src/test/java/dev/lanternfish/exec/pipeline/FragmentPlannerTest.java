@@ -1,6 +1,8 @@
 package dev.lanternfish.exec.pipeline;
 
 import static dev.lanternfish.core.type.SqlType.BIGINT;
+import static dev.lanternfish.core.type.SqlType.INTEGER;
+import static dev.lanternfish.core.type.SqlType.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +107,30 @@ class FragmentPlannerTest {
         Functions.call("/", List.of(new Expr.Constant(BIGINT, 1L), new Expr.ColumnRef(0, BIGINT)));
     reading(1).start(new Project(NUMBERS, List.of(divide)));
     assertThatThrownBy(task::readAll).rootCause().hasMessage("division by zero");
+  }
+
+  @Test
+  void longValuesAreMadeAndPassedOnAFewRowsAtATime() throws Exception {
+    Expr text = new Expr.Special(Expr.Form.CAST, List.of(new Expr.ColumnRef(0, BIGINT)), TEXT);
+    Expr computed = Functions.call("repeat", List.of(text, new Expr.Constant(INTEGER, 100_000L)));
+    Expr constant = new Expr.Constant(TEXT, "x".repeat(1_000_000));
+    for (Expr value : List.of(computed, constant)) {
+      LongAccumulator mostRows = new LongAccumulator(Math::max, 0);
+      reading(2)
+          .startThen(
+              new Project(NUMBERS, List.of(value)),
+              (rows, _) ->
+                  rows.then(
+                      _ ->
+                          StreamingOperator.mapping(
+                              page -> {
+                                mostRows.accumulate(page.getPositionCount());
+                                return page.getRegion(0, 0);
+                              })));
+      assertThat(task.readAll()).isEmpty();
+      assertThat(mostRows.get()).isBetween(1L, value == constant ? 4L : 40L);
+      task.close();
+    }
   }
 
   @Test

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** What all the attempts at one plan share. */
 final class Statement {
-  private static final int JOB_LOSSES = 20;
+  private static final int JOB_LOSSES = 10;
   private static final int QUERY_LOSSES = 5;
 
   final Scheduler scheduler;

@@ -155,7 +155,7 @@ final class Task {
       if (nodes.get(i) instanceof Scan) {
         rows.set(i, Math.max(rows.get(i), edges.scannedRows.sum()));
       } else if (i > 0 && nodes.get(i) instanceof Filter && nodes.get(i - 1) instanceof Project) {
-        rows.set(i, rows.get(i - 1));
+        rows.set(i, Math.max(rows.get(i), rows.get(i - 1)));
       }
     }
     return new Report.Task(

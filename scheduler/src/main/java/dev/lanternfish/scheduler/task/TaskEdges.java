@@ -54,7 +54,8 @@ final class TaskEdges implements OperatorPlanner {
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
     Transform transform = Transform.of(node);
     if (transform.input() instanceof Scan scan
-        && !(scan.source() instanceof ScanSource.Coordinator)) {
+        && !(scan.source() instanceof ScanSource.Coordinator)
+        && !transform.mayInflate()) {
       return Optional.of(scan(scan, transform, planner));
     }
     return Optional.ofNullable(
