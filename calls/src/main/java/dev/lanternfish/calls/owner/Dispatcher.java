@@ -33,7 +33,7 @@ final class Dispatcher {
   private static final long TICK_MILLIS = 25;
 
   /** Permits are taken in small bursts, which saves wake-ups and system calls. */
-  private static final long SHORTEST_SLEEP = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long SHORTEST_SLEEP = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The most requests that a freeze between the lease check and the write can make late. */
   private static final int REQUESTS_PER_WRITE = 8;
@@ -139,7 +139,7 @@ final class Dispatcher {
       } else {
         queue.served();
         if (++unflushed % REQUESTS_PER_WRITE == 0) {
-          client.flush();
+          client.write();
         }
       }
     }

@@ -102,9 +102,15 @@ public final class GatewayClient implements AutoCloseable {
     return exchange;
   }
 
+  /** Writes what was sent, when more is about to follow. */
+  public void write() {
+    unflushed.forEach(Connection::flush);
+  }
+
+  /** Writes what was sent, and starts to watch for its arrival. */
   public void flush() {
+    write();
     for (Connection connection : unflushed) {
-      connection.flush();
       if (connection.poll()) {
         unacknowledged.add(connection);
       }

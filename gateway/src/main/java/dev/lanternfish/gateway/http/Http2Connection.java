@@ -23,6 +23,7 @@ import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** Carries many requests. One has arrived once a PING written after it has been answered. */
 final class Http2Connection extends Http2EventAdapter implements Connection {
   private static final int RECEIVE_WINDOW = 16 << 20;
+  private static final int BUSY_STREAMS = 128;
+  private static final long LONGEST_REST = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int LATENCIES_PER_REST = 16;
   private static final int LAST_STREAM_ID = Integer.MAX_VALUE - 2;
   private static final long PAUSE_AFTER_SILENCE = TimeUnit.SECONDS.toNanos(1);
 
@@ -55,6 +59,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final List<Exchange> awaitingPing = new ArrayList<>();
   private final List<Exchange> awaitingPong = new ArrayList<>();
+  private Future<?> restEnd;
+  private long restNanos;
   private long pingNumber;
   private long pingSentAt;
   private long unwrittenBytes;
@@ -65,6 +71,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     this.channel = channel;
     this.pool = pool;
     this.opened = opened;
+    restEnd = channel.newSucceededFuture();
     // The default distributor keeps a priority tree, which costs time with thousands of streams.
     state
         .remote()
@@ -140,6 +147,21 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             });
   }
 
+  /**
+   * Replies trickle in, and waking for each costs several times what reading it does. So a busy
+   * connection reads them together with the answer to its next PING, or after a short rest.
+   */
+  private void rest() {
+    if (streams.size() >= BUSY_STREAMS && awaitingPong.isEmpty() && channel.config().isAutoRead()) {
+      channel.config().setAutoRead(false);
+      restEnd.cancel(false);
+      restEnd =
+          channel
+              .eventLoop()
+              .schedule(() -> channel.config().setAutoRead(true), restNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
   private void cancel(int id) {
     if (streams.remove(id) != null && channel.isActive()) {
       codec.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
@@ -150,7 +172,6 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   @Override
   public void flush() {
     channel.flush();
-    ping();
   }
 
   /** One PING is open at a time, since servers take a flood of them for an attack. */
@@ -161,6 +182,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       pingSentAt = System.nanoTime();
       codec.encoder().writePing(context, false, ++pingNumber, context.newPromise());
       channel.flush();
+      channel.config().setAutoRead(true);
     }
   }
 
@@ -249,6 +271,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       return;
     }
     streams.remove(id);
+    restNanos =
+        Math.min(LONGEST_REST, (System.nanoTime() - stream.exchange.sentAt) / LATENCIES_PER_REST);
     byte[] body = ByteBufUtil.getBytes(stream.body == null ? tail : stream.body.writeBytes(tail));
     stream.exchange.reply(Reply.of(status, headers::get, body));
   }
@@ -283,6 +307,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final class Lifecycle extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      rest();
       pool.unblocked();
     }
 
