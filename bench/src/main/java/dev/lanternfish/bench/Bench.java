@@ -3,6 +3,7 @@ package dev.lanternfish.bench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.sql.SqlBench;
+import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       JobBench.class,
+      StorageBench.class,
       AnalystsBench.class,
       SqlBench.class,
     })

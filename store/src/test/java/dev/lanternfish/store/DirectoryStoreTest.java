@@ -25,17 +25,6 @@ class DirectoryStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void anInterruptDoesNotBreakOffAWrite() {
-    Thread.currentThread().interrupt();
-    try {
-      assertThat(emptyStore().putIfAbsent("a/key", new byte[] {1})).isTrue();
-      assertThat(emptyStore().get("a/key")).isPresent();
-    } finally {
-      assertThat(Thread.interrupted()).isTrue();
-    }
-  }
-
-  @Test
   void whatACrashedWriterLeftIsDiscarded() {
     ObjectStore store = emptyStore();
     try (ObjectStore.Upload _ = store.create("old");

@@ -107,6 +107,17 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void anInterruptedThreadStillFinishesItsCommit() {
+    Catalog catalog = new Catalog(store);
+    Thread.currentThread().interrupt();
+    try {
+      assertThat(catalog.commit(_ -> Change.NONE.put("n", 1)).contains("n")).isTrue();
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+  }
+
+  @Test
   void racingCatalogsLoseNoIncrement() {
     List<Catalog> catalogs = List.of(new Catalog(store), new Catalog(store), new Catalog(store));
     try (ExecutorService threads = Executors.newFixedThreadPool(12)) {

@@ -42,6 +42,9 @@ public final class Catalog {
   /** The number of the last entry that this process sent and never learned the fate of. */
   private volatile long undecided;
 
+  /** Whether the thread that holds the writing lock is owed an interrupt. */
+  private boolean interrupted;
+
   /** Reads the newest checkpoint. An empty store is an empty catalog. */
   public Catalog(ObjectStore store, Sleeper sleeper) {
     this.log = new CatalogLog(store);
@@ -129,6 +132,10 @@ public final class Catalog {
                 .toList());
       }
     } finally {
+      if (interrupted) {
+        interrupted = false;
+        Thread.currentThread().interrupt();
+      }
       writing.unlock();
     }
     return request.outcome();
@@ -184,7 +191,7 @@ public final class Catalog {
         if (!e.isUnclear() || patience.isSpent()) {
           throw e;
         }
-        patience.pause();
+        pause(patience);
       }
     }
   }
@@ -219,8 +226,14 @@ public final class Catalog {
             "the commit may or may not have happened: " + failure.getMessage(),
             failure);
       }
-      patience.pause();
+      pause(patience);
     }
+  }
+
+  /** An interrupt would fail each further request to S3, for the whole batch, so it is put off. */
+  private void pause(Patience patience) {
+    interrupted |= Thread.interrupted();
+    patience.pause();
   }
 
   private CatalogSnapshot advance(CatalogSnapshot seen) {

@@ -100,6 +100,9 @@ public final class Estimator {
   }
 
   private Sample sample(ScanSource.File file, FileColumn column) {
+    if (column.stored() == null || Decoding.of(column.stored(), column.type()).isEmpty()) {
+      return new Sample(Double.NaN, Double.NaN);
+    }
     List<BlockMetadata> rowGroups = parquet.footer(file).rowGroups().stream().limit(1).toList();
     Set<Integer> hashes = new HashSet<>();
     long bytes = 0;

@@ -1,0 +1,2 @@
+/** Benchmarks of tables and the catalog, without a cluster. */
+package dev.lanternfish.bench.storage;
