@@ -1,0 +1,117 @@
+package dev.lanternfish.acceptance.dialect;
+
+import com.google.common.io.Resources;
+import dev.lanternfish.acceptance.Postgres;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.dialect.Outcome.Scales;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Lanternfish against a real PostgreSQL: column names, types, rows, row counts and SQLSTATEs. The
+ * properties {@code dialect.seed} and {@code dialect.scale} give other or longer runs.
+ */
+class DialectTest {
+  private static final long SEED = Long.getLong("dialect.seed", 1);
+  private static final int SCALE = Integer.getInteger("dialect.scale", 1);
+
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1);
+  @AutoClose private static final Postgres POSTGRES = Postgres.start();
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    try (SideBySide both = connect("public")) {
+      statements("tables").forEach(both::setUp);
+      StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
+      new TreeMap<>(QueryGenerator.TABLE_ROWS).forEach((name, rows) -> generator.table(name, rows).forEach(both::setUp));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expressions", "queries"})
+  void writtenQueriesAgree(String file) throws Exception {
+    try (SideBySide both = connect("public")) {
+      statements(file).forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
+  void writtenChangesAgree() throws Exception {
+    try (SideBySide both = connect("public")) {
+      both.setUp("CREATE TABLE stock (id integer NOT NULL DEFAULT -1, amount numeric(6,2) DEFAULT 1 + 1, label varchar(8) DEFAULT 'none')");
+      for (String sql : statements("changes")) {
+        if (!both.compareChange(sql, "stock")) {
+          break;
+        }
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
+  void whatIsMissingIsRefusedAsUnsupported() throws Exception {
+    try (SideBySide both = connect("public")) {
+      for (String sql : statements("unsupported")) {
+        assertThat(both.reference(sql).message()).as(sql).isEmpty();
+        assertThat(both.ours(sql).state()).as(sql).isEqualTo("0A000");
+      }
+    }
+  }
+
+  @Test
+  void generatedQueriesAgree() throws Exception {
+    QueryGenerator generator = new QueryGenerator(SEED);
+    try (SideBySide both = connect("public")) {
+      for (int i = 0; i < 400 * SCALE; i++) {
+        both.compare(generator.statement(), Scales.IGNORED);
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
+  void generatedOperationsAgreeOnTypesAndErrors() throws Exception {
+    StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
+    try (SideBySide both = connect("public")) {
+      for (int i = 0; i < 800 * SCALE; i++) {
+        both.compare(generator.operation(), Scales.COMPARED);
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
+  void generatedChangesAgree() throws Exception {
+    StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
+    try (SideBySide both = connect("public")) {
+      generator.table(StatementGenerator.CHANGED, 15).forEach(both::setUp);
+      for (int i = 0; i < 30 * SCALE; i++) {
+        if (!both.compareChange(generator.change(), StatementGenerator.CHANGED)) {
+          break;
+        }
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  private static SideBySide connect(String schema) throws IOException, SQLException {
+    return new SideBySide(CLUSTER.nodes().connect(0), POSTGRES.connect(), schema);
+  }
+
+  /** A file has one statement on each line. */
+  private static List<String> statements(String file) throws IOException {
+    return Resources.readLines(Resources.getResource("dialect/" + file + ".sql"), StandardCharsets.UTF_8).stream()
+        .filter(line -> !line.startsWith("--"))
+        .toList();
+  }
+}

@@ -1,0 +1,23 @@
+-- PostgreSQL runs each of these. Lanternfish must refuse it with 0A000.
+WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 3) TABLE n
+WITH chance AS (SELECT random()) SELECT 1 FROM chance a, chance b
+WITH gone AS (DELETE FROM nothing RETURNING n) TABLE gone
+SELECT (1, 2)
+SELECT a FROM agents a
+SELECT ARRAY[[1], [2]]
+SELECT jsonb_each('{}')
+SELECT (SELECT max(t.id)) FROM tickets t
+SELECT rank(1) WITHIN GROUP (ORDER BY id) FROM tickets
+SELECT 1 LIMIT (SELECT 1)
+SELECT interval '1:30' hour to minute
+SELECT B'01'
+SELECT '10.0.0.1'::inet
+SELECT 1 FROM tickets TABLESAMPLE SYSTEM (1)
+SELECT 1 FROM tickets FOR UPDATE
+SELECT 1 FROM tickets ORDER BY id USING <
+DELETE FROM nothing WHERE random() < 0.5
+DELETE FROM nothing RETURNING n
+INSERT INTO nothing SELECT 1 WHERE false ON CONFLICT DO NOTHING
+CREATE INDEX ON nothing (n)
+CREATE TABLE keyed (n integer PRIMARY KEY)
+CREATE MATERIALIZED VIEW kept AS SELECT 1
