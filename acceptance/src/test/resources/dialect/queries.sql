@@ -121,7 +121,12 @@ VALUES (1), (1, 2)
 WITH a (x) AS (SELECT agent FROM agents), b AS MATERIALIZED (SELECT x + 1 AS y FROM a) SELECT * FROM a JOIN b ON y > x
 WITH agents AS (SELECT name FROM agents) SELECT * FROM agents, (WITH agents AS (SELECT 1) TABLE agents) s
 WITH few AS (SELECT id FROM tickets LIMIT 2) SELECT count(*) FROM few JOIN few again USING (id)
-WITH RECURSIVE plain AS (SELECT 1) TABLE plain
+WITH RECURSIVE plain AS (SELECT 1 UNION SELECT 2) TABLE plain
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 10) SELECT sum(i) FROM n
+WITH RECURSIVE ring (i) AS (SELECT 0 UNION SELECT (i + 1) % 4 FROM ring) TABLE ring
+WITH RECURSIVE chain AS (SELECT id, body AS path FROM tickets WHERE id = 1 UNION ALL SELECT t.id, path || '>' || t.id FROM chain JOIN tickets t ON t.id = chain.id + 1) TABLE chain
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 0.5 FROM n) TABLE n
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT a.i FROM n a, n b) TABLE n
 WITH unused AS (SELECT missing) SELECT 1
 WITH a AS (SELECT 1), a AS (SELECT 2) SELECT 1
 SELECT id, (WITH mine AS (SELECT t.id + 1 AS n) SELECT n FROM mine) FROM tickets t
@@ -141,3 +146,8 @@ SELECT id FROM tickets WHERE EXISTS (SELECT 1 FROM unnest(tags) tag WHERE tag LI
 SELECT id, ARRAY(SELECT upper(tag) FROM unnest(tags) tag) FROM tickets
 SELECT 1 WHERE generate_series(1, 2) = 1
 SELECT CASE WHEN true THEN generate_series(1, 2) END
+SELECT (jsonb_each('{"a": 1, "b": 2}')).key, (jsonb_each('{"a": 1, "b": 2}')).value
+SELECT (information_schema._pg_expandarray(tags)).n, (information_schema._pg_expandarray(tags)).x FROM tickets
+-- Whole rows
+SELECT row_to_json(t), to_jsonb(t.*), (t).id FROM tickets t
+SELECT jsonb_agg(a ORDER BY name) FROM agents a

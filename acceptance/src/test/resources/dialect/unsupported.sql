@@ -1,9 +1,10 @@
 -- PostgreSQL runs each of these. Lanternfish must refuse it with 0A000.
-WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 3) TABLE n
+WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 300) SELECT * FROM n WHERE i = 200
 WITH chance AS (SELECT random()) SELECT 1 FROM chance a, chance b
 WITH gone AS (DELETE FROM nothing RETURNING n) TABLE gone
 SELECT (1, 2)
 SELECT a FROM agents a
+SELECT to_json(a) FROM tickets LEFT JOIN agents a USING (agent)
 SELECT ARRAY[[1], [2]]
 SELECT jsonb_each('{}')
 SELECT (SELECT max(t.id)) FROM tickets t

@@ -84,7 +84,7 @@ class BinderTest {
           SELECT ai_error(note) FROM notes | 42809 | must be a model call
           INSERT INTO notes VALUES (true) | 42804 | column "id" is of type integer
           INSERT INTO open_tickets VALUES (1) | 0A000 | changing view
-          WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) TABLE r | 0A000 | recursive
+          WITH RECURSIVE r AS (TABLE r UNION SELECT 1) TABLE r | 0A000 | inside itself
           WITH s AS (SELECT ai_complete('a', model => 'warm')) SELECT 1 FROM s, s AS t | 0A000 | twice
           DELETE FROM notes WHERE ai_filter(note, 'q', model => 'warm') | 0A000 | choosing the rows
           SELECT * FROM loop | 54001 | nested at most

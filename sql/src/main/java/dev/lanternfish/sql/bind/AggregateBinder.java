@@ -63,7 +63,7 @@ final class AggregateBinder {
     if (aggregation.withinGroup()) {
       return orderedSet(call, inside, filter);
     }
-    List<Term> bound = inside.bindAll(written);
+    List<Term> bound = new RowBinder(inside).arguments(call.name(), written);
     Signature signature = typing.resolve(call.name(), bound);
     checkKind(call, signature.kind());
     List<Term> arguments =

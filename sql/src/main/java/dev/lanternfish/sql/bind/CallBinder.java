@@ -6,14 +6,17 @@ import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -23,7 +26,7 @@ final class CallBinder {
   private static final Map<String, String> SYNONYMS =
       Map.of(
           "current_timestamp", "now",
-          "user", "current_user",
+          "row_to_json", "to_json", "user", "current_user",
           "current_role", "current_user",
           "current_catalog", "current_database");
   private static final List<String> INTERVAL_PARTS =
@@ -43,6 +46,9 @@ final class CallBinder {
     checkSchema(call);
     if (ModelCallBinder.isModelFunction(call.name())) {
       return new ModelCallBinder(scope).bind(call);
+    }
+    if (call.name().equals(RowBinder.EXPAND_ARRAY)) {
+      return new RowBinder(scope).expandArray(call, "x");
     }
     FunctionKind kind = Functions.kindOf(call.name()).orElse(FunctionKind.SCALAR);
     List<Expression> written = positional(call);
@@ -64,7 +70,7 @@ final class CallBinder {
       AggregateBinder.checkPlace(scope);
       return scope.level().grouping().membership(scope.bindAll(written));
     }
-    List<Term> arguments = scope.bindAll(written);
+    List<Term> arguments = new RowBinder(scope).arguments(name, written);
     return new CatalogCallBinder(scope)
         .bind(name, arguments)
         .orElseGet(() -> builtin(name, arguments));
@@ -81,18 +87,23 @@ final class CallBinder {
       return typing.call(
           name, typing.unify(name.toUpperCase(Locale.ROOT), arguments).toArray(Term[]::new));
     }
-    Signature signature = typing.resolve(name, arguments);
-    if (signature.kind() != FunctionKind.SET_RETURNING) {
-      return typing.call(signature, arguments);
+    if (!Functions.kindOf(name).equals(Optional.of(FunctionKind.SET_RETURNING))) {
+      return typing.call(name, arguments.toArray(Term[]::new));
     }
+    List<Variable> columns = generate(name, arguments);
+    if (columns.size() > 1) {
+      throw SqlException.unsupported("the whole row of " + name + " as a value");
+    }
+    return columns.getFirst();
+  }
+
+  /** The columns of a set-returning function that is called outside FROM. */
+  List<Variable> generate(String name, List<Term> arguments) {
+    Rel.Generator generator = typing.generator(name, arguments);
     if (scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY) {
       throw scope.clause().refuse(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
     }
-    if (signature.columns().size() > 1) {
-      throw SqlException.unsupported(name + " outside FROM");
-    }
-    return generators()
-        .add(name, typing.arguments(arguments, signature.parameters()), signature.result());
+    return generators().add(generator);
   }
 
   private Generators generators() {

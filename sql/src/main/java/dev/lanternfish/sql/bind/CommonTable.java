@@ -5,6 +5,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.With;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,81 +16,72 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommonTable {
   private final With.Item item;
-  private final @Nullable Scope scope;
+  private final boolean recursive;
+  private final Scope scope;
+  private final boolean isVolatile;
+  private final boolean arbitrary;
   private @Nullable Output unused;
-  private boolean isVolatile;
-  private boolean arbitrary;
 
-  /** Without a scope, it stands for a table that its own or an earlier query may not read. */
-  private CommonTable(With.Item item, @Nullable Scope scope) {
+  /** Binds the first copy at once, which reports the query's errors even if nothing reads it. */
+  private CommonTable(With.Item item, boolean recursive, Scope scope) {
     this.item = item;
+    this.recursive = recursive;
     this.scope = scope;
+    Findings findings = scope.findings();
+    int volatileBefore = findings.volatileCalls();
+    int choicesBefore = findings.arbitraryChoices();
+    this.unused = copy();
+    this.isVolatile = findings.volatileCalls() > volatileBefore;
+    this.arbitrary = findings.arbitraryChoices() > choicesBefore;
   }
 
   /** The scope with the clause's tables in it. */
   static Scope define(With with, Scope outer) {
     Environment environment = outer.environment();
-    StatementLimits.check(
-        with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
-    if (with.recursive()) {
-      for (With.Item item : with.items()) {
-        environment = environment.with(new CommonTable(item, null));
-      }
+    StatementLimits.check(with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
+    for (With.Item item : with.recursive() ? with.items() : List.<With.Item>of()) {
+      environment = environment.with(item.name(), CommonTable::refuseRecursion);
     }
     Set<String> names = new HashSet<>();
     for (With.Item item : with.items()) {
       if (!names.add(item.name())) {
         throw new SqlException(
-            SqlState.DUPLICATE_ALIAS,
-            "WITH query name \"" + item.name() + "\" specified more than once");
+            SqlState.DUPLICATE_ALIAS, "WITH query name \"" + item.name() + "\" specified more than once");
       }
       boolean unsteady = environment.findings().unsteadyCtes().contains(item.name());
-      CommonTable table =
-          new CommonTable(item, outer.with(unsteady ? environment.madeRepeatable() : environment));
-      table.bindFirstCopy(environment.findings());
-      environment = environment.with(table);
+      Scope inside = outer.with(unsteady ? environment.madeRepeatable() : environment);
+      environment = environment.with(item.name(), new CommonTable(item, with.recursive(), inside)::use);
     }
     return outer.with(environment);
   }
 
-  String name() {
-    return item.name();
+  private static Output refuseRecursion() {
+    throw SqlException.unsupported(
+        "reading a later WITH query, or reading one inside itself other than after its last UNION,");
   }
 
-  Output use(Findings findings) {
+  private Output use() {
     Output first = unused;
     unused = null;
     if (isVolatile) {
-      findings.noteVolatileCall();
+      scope.findings().noteVolatileCall();
     }
     if (first != null) {
       return first;
     }
     if (isVolatile) {
       throw SqlException.unsupported(
-          "reading WITH query \""
-              + name()
-              + "\" twice, when it calls a volatile function or a model above temperature 0,");
+          "reading WITH query \"%s\" twice, when it calls a volatile function or a model above temperature 0,"
+              .formatted(item.name()));
     }
     if (arbitrary) {
-      findings.unsteadyCtes().add(name());
+      scope.findings().unsteadyCtes().add(item.name());
     }
     return copy();
   }
 
-  /** This reports the query's errors even if nothing reads it. */
-  private void bindFirstCopy(Findings findings) {
-    int volatileBefore = findings.volatileCalls();
-    int choicesBefore = findings.arbitraryChoices();
-    unused = copy();
-    isVolatile = findings.volatileCalls() > volatileBefore;
-    arbitrary = findings.arbitraryChoices() > choicesBefore;
-  }
-
   private Output copy() {
-    if (scope == null) {
-      throw SqlException.unsupported("a recursive WITH query");
-    }
-    return QueryBinder.typed(item.query(), scope).renamed(name(), item.columnNames());
+    Optional<Output> unrolled = recursive ? Recursion.bind(item, scope) : Optional.empty();
+    return unrolled.orElseGet(() -> QueryBinder.typed(item.query(), scope).renamed(item.name(), item.columnNames()));
   }
 }

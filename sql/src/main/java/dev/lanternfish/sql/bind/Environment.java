@@ -5,6 +5,7 @@ import dev.lanternfish.sql.CatalogView;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * What names other than columns mean at some place in a statement.
@@ -18,7 +19,7 @@ record Environment(
     Typing typing,
     Findings findings,
     Parameters parameters,
-    Map<String, CommonTable> commonTables,
+    Map<String, Supplier<Output>> commonTables,
     boolean repeatable,
     boolean stored) {
 
@@ -32,9 +33,8 @@ record Environment(
     return new Environment(catalog, typing, findings, parameters, Map.of(), false, false);
   }
 
-  Environment with(CommonTable table) {
-    Map<String, CommonTable> tables = new HashMap<>(commonTables);
-    tables.put(table.name(), table);
+  Environment with(String name, Supplier<Output> table) { Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
+    tables.put(name, table);
     return new Environment(catalog, typing, findings, parameters, tables, repeatable, stored);
   }
 

@@ -17,7 +17,8 @@ final class Findings {
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Map<Term, Integer> samples = new HashMap<>();
   private final Set<String> unsteadyCtes;
-  private int depth;
+  private boolean expandsArrays;
+ private int depth;
   private long terms;
   private int sources;
   private int volatileCalls;
@@ -52,6 +53,19 @@ final class Findings {
     StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
   }
 
+  int sources() {
+    return sources;
+  }
+
+  void noteArrayExpansion() {
+    expandsArrays = true;
+  }
+
+  /** Whether the statement calls {@link RowBinder#EXPAND_ARRAY}. */
+  boolean expandsArrays() {
+    return expandsArrays;
+  }
+
   Set<QualifiedName> relations() {
     return relations;
   }
@@ -73,7 +87,7 @@ final class Findings {
     return volatileCalls;
   }
 
-  /** Notes a LIMIT, a DISTINCT ON or a numbering, whose result depends on how ties fall. */
+  /** Notes a LIMIT, a DISTINCT ON or a window function, whose result may depend on how ties fall. */
   void noteArbitraryChoice() {
     arbitraryChoices++;
   }

@@ -65,6 +65,14 @@ final class FromBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
     }
+    boolean full = join.kind() == JoinKind.FULL;
+    return combine(
+        join,
+        full || join.kind() == JoinKind.RIGHT ? left.as(Source.RowKind.OPTIONAL_FIELDS) : left,
+        full || join.kind() == JoinKind.LEFT ? right.as(Source.RowKind.OPTIONAL_FIELDS) : right);
+  }
+
+  private Source combine(FromItem.Joined join, Source left, Source right) {
     Source both = left.with(right, left.rel());
     return switch (join.criteria()) {
       case FromItem.On(Expression on) -> {

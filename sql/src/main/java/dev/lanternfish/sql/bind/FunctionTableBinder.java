@@ -51,10 +51,11 @@ final class FunctionTableBinder {
     } else {
       output = generate(table, name);
     }
-    return Source.of(output, new QualifiedName(null, name), table.alias());
+    Source source = Source.of(output, new QualifiedName(null, name), table.alias());
+    return output.fields().size() == 1 && !READERS.contains(first.name()) ? source.as(Source.RowKind.SCALAR) : source;
   }
 
-  private static boolean returnsSet(Call call) {
+  static boolean returnsSet(Call call) {
     return Functions.kindOf(call.name()).equals(Optional.of(FunctionKind.SET_RETURNING));
   }
 
@@ -69,7 +70,7 @@ final class FunctionTableBinder {
       // unnest(a, b) is short for ROWS FROM (unnest(a), unnest(b)).
       boolean several = call.name().equals("unnest") && arguments.size() > 1;
       for (List<Term> each : several ? Lists.partition(arguments, 1) : List.of(arguments)) {
-        generators.add(generator(call.name(), each));
+        generators.add(typing.generator(call.name(), each));
       }
     }
     List<Variable> variables = new ArrayList<>();
@@ -82,16 +83,6 @@ final class FunctionTableBinder {
     Optional.ofNullable(ordinal).ifPresent(variables::add);
     return Output.of(new Rel.Generate(Rel.ONE_ROW, generators, ordinal, false), variables)
         .renamed(tableName, nameless ? List.of(tableName) : List.of());
-  }
-
-  private Rel.Generator generator(String function, List<Term> arguments) {
-    Signature signature = typing.resolve(function, arguments);
-    return new Rel.Generator(
-        function,
-        typing.arguments(arguments, signature.parameters()),
-        signature.columns().stream()
-            .map(column -> new Variable(column.name(), column.type()))
-            .toList());
   }
 
   private Output files(Call call) {

@@ -19,7 +19,9 @@ final class Generators {
   private final Map<Term, Integer> depths = new IdentityHashMap<>();
   private int uses;
 
-  Variable add(String function, List<Term> arguments, SqlType type) {
+  List<Variable> add(Rel.Generator call) {
+ String function = call.function();
+ List<Term> arguments = call.arguments();
     uses++;
     int depth =
         arguments.stream()
@@ -32,13 +34,12 @@ final class Generators {
     }
     for (Rel.Generator known : byDepth.get(depth)) {
       if (known.function().equals(function) && known.arguments().equals(arguments)) {
-        return known.variables().getFirst();
+        return known.variables();
       }
     }
-    Variable variable = new Variable(function, type);
-    byDepth.get(depth).add(new Rel.Generator(function, arguments, List.of(variable)));
-    depths.put(variable, depth);
-    return variable;
+    byDepth.get(depth).add(call);
+    call.variables().forEach(variable -> depths.put(variable, depth));
+    return call.variables();
   }
 
   boolean defines(Term term) {

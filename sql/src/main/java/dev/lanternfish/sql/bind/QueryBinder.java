@@ -100,7 +100,7 @@ final class QueryBinder {
     return combine(operation.kind(), branches, variables, typing);
   }
 
-  private static List<Variable> commonColumns(
+  static List<Variable> commonColumns(
       String construct, Output left, List<String> names, Output right) {
     if (left.fields().size() != right.fields().size()) {
       throw new SqlException(
@@ -115,7 +115,7 @@ final class QueryBinder {
     return variables;
   }
 
-  private static Output combine(
+  static Output combine(
       Rel.SetKind kind, List<Output> branches, List<Variable> variables, Typing typing) {
     if (kind != Rel.SetKind.UNION_ALL) {
       variables.forEach(typing::key);
@@ -125,7 +125,7 @@ final class QueryBinder {
         variables);
   }
 
-  private static Output castColumns(Output output, List<Variable> variables, Typing typing) {
+  static Output castColumns(Output output, List<Variable> variables, Typing typing) {
     return output.withValues(castAll(output.values(), variables, typing));
   }
 

@@ -1,15 +1,17 @@
 package dev.lanternfish.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /** The columns that an expression can see, from its own query outwards. */
 record Scope(
@@ -69,17 +71,30 @@ record Scope(
           .map(field -> read(field, owner))
           .orElseThrow(() -> undefinedColumn(qualifier.getLast() + "." + name));
     }
-    boolean namesTable = false;
-    for (Scope scope = this; scope != null; scope = scope.outer) {
-      Optional<Field> field = Source.find(scope.source.fields(), name);
-      if (field.isPresent()) {
-        return read(field.get(), scope);
-      }
-      namesTable |= scope.source.table(parts).isPresent();
+    Optional<Scope> owner = nearest(source -> Source.find(source.fields(), name).isPresent());
+    if (owner.isPresent()) {
+      return read(Source.find(owner.get().source.fields(), name).orElseThrow(), owner.get());
     }
-    throw namesTable
-        ? SqlException.unsupported("a whole row (\"" + name + "\") as a value")
-        : undefinedColumn('"' + name + '"');
+    Source.Table table = table(parts).orElseThrow(() -> undefinedColumn('"' + name + '"'));
+    if (table.rowKind() != Source.RowKind.SCALAR) {
+      throw SqlException.unsupported("the whole row of \"" + name + "\" as a value");
+    }
+    return star(parts).getFirst().value();
+  }
+
+  /** The fields, if the expression is {@code table} or {@code table.*} and they are its value. */
+  Optional<List<Field>> wholeRow(Expression expression) {
+    List<String> name =
+        switch (expression) {
+          case Expression.Star star -> star.qualifier();
+          case Expression.ColumnName(List<String> parts)
+              when parts.size() == 1 && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent()).isEmpty() ->
+              parts;
+          default -> List.of();
+        };
+    return name.isEmpty()
+        ? Optional.empty()
+        : table(name).filter(table -> table.rowKind() == Source.RowKind.FIELDS).map(_ -> star(name));
   }
 
   /** The columns that {@code *} or {@code table.*} stands for. */
@@ -96,15 +111,18 @@ record Scope(
     return fields.stream().map(field -> new Field(field.name(), read(field, owner))).toList();
   }
 
+  private Optional<Source.Table> table(List<String> qualifier) {
+    return nearest(source -> source.table(qualifier).isPresent()).flatMap(owner -> owner.source.table(qualifier));
+  }
+
   private Scope owner(List<String> qualifier) {
-    for (Scope scope = this; scope != null; scope = scope.outer) {
-      if (scope.source.table(qualifier).isPresent()) {
-        return scope;
-      }
-    }
-    throw new SqlException(
-        SqlState.UNDEFINED_TABLE,
-        "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+    return nearest(source -> source.table(qualifier).isPresent())
+        .orElseThrow(
+            () -> new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
+  }
+
+  private Optional<Scope> nearest(Predicate<Source> test) {
+    return Stream.iterate(this, Objects::nonNull, Scope::outer).filter(scope -> test.test(scope.source)).findFirst();
   }
 
   private Term read(Field field, Scope owner) {

@@ -18,8 +18,17 @@ import org.jspecify.annotations.Nullable;
 record Source(Rel rel, List<Field> fields, List<Table> tables) {
   static final Source NONE = new Source(Rel.ONE_ROW, List.of(), List.of());
 
+  /** What a table's name means as a value. */
+  enum RowKind {
+    FIELDS,
+    /** The one column of a function. */
+    SCALAR,
+    /** Its fields, or on the outer side of a join perhaps no row at all. */
+    OPTIONAL_FIELDS
+  }
+
   /** Its name has a schema only if it is a stored relation without an alias. */
-  record Table(QualifiedName name, List<Field> fields) {
+  record Table(QualifiedName name, List<Field> fields, RowKind rowKind) {
     boolean isNamed(List<String> qualifier) {
       return name.name().equals(qualifier.getLast())
           && (qualifier.size() == 1 || qualifier.get(qualifier.size() - 2).equals(name.schema()));
@@ -32,7 +41,14 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
             ? output.fields()
             : output.renamed(alias.name(), alias.columnNames()).fields();
     QualifiedName visible = alias == null ? name : new QualifiedName(null, alias.name());
-    return new Source(output.rel(), fields, List.of(new Table(visible, fields)));
+    return new Source(output.rel(), fields, List.of(new Table(visible, fields, RowKind.FIELDS)));
+  }
+
+  Source as(RowKind kind) {
+    return new Source(
+        rel,
+        fields,
+        tables.stream().map(table -> table.rowKind() == RowKind.SCALAR ? table : new Table(table.name(), table.fields(), kind)).toList());
   }
 
   /** The names of both, over a relation that joins them. */

@@ -88,8 +88,14 @@ public final class StatementBinder {
   }
 
   private static BoundStatement rows(Output output, Environment environment) {
-    List<Column> columns =
-        output.fields().stream()
+    Typing typing = environment.typing();
+    output.values().forEach(typing::checkConstants);
+    for (Rel rel = output.rel(); rel instanceof Rel.Unary unary; rel = unary.input()) {
+      if (rel instanceof Rel.Filter filter) {
+        typing.checkConstants(filter.condition());
+      }
+    }
+    List<Column> columns = output.fields().stream()
             .map(field -> new Column(field.name(), field.value().type()))
             .toList();
     return new BoundStatement.Rows(output.query(), columns, environment.findings().relations());

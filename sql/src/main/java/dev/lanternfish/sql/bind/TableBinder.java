@@ -11,6 +11,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A name in FROM: a WITH query, a view or a table. */
@@ -20,10 +21,10 @@ final class TableBinder {
   static Source bind(FromItem.TableName table, Scope scope) {
     Environment environment = scope.environment();
     environment.findings().countSource();
-    CommonTable common =
+    Supplier<Output> common =
         table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
     if (common != null) {
-      return Source.of(common.use(environment.findings()).computed(), table.name(), table.alias());
+      return Source.of(common.get().computed(), table.name(), table.alias());
     }
     Relation relation = find(table.name(), environment);
     environment.catalog().checkPrivilege(relation, Privilege.SELECT);

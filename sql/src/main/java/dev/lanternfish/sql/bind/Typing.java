@@ -12,7 +12,9 @@ import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
 import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,12 +99,16 @@ final class Typing {
   }
 
   Term call(String function, Term... arguments) {
-    return call(resolve(function, List.of(arguments)), List.of(arguments));
+    Signature signature = resolve(function, List.of(arguments));
+    return new Term.Call(signature.name(), arguments(List.of(arguments), signature.parameters()), signature.result());
   }
 
-  Term call(Signature signature, List<Term> arguments) {
-    return new Term.Call(
-        signature.name(), arguments(arguments, signature.parameters()), signature.result());
+  Rel.Generator generator(String function, List<Term> arguments) {
+    Signature signature = resolve(function, arguments);
+    return new Rel.Generator(
+        function,
+        arguments(arguments, signature.parameters()),
+        signature.columns().stream().map(column -> new Variable(column.name(), column.type())).toList());
   }
 
   /** A term that rows are sorted or grouped by. */
@@ -146,6 +152,11 @@ final class Typing {
     return (String) constant(cast(term, SqlType.TEXT, CastContext.EXPLICIT), what);
   }
 
+  /** Raises the error of a constant part, such as 1 / 0, even though no row may reach it. */
+  void checkConstants(Term term) {
+    ConstantFolder.foldOrFail(toExpr(term), context);
+  }
+
   private @Nullable Object evaluate(Expr expr) {
     return ConstantFolder.foldOrFail(expr, context) instanceof Expr.Constant constant
         ? constant.value()
@@ -163,7 +174,8 @@ final class Typing {
     return switch (term) {
       case Term.Call call -> new Expr.Call(call.function(), arguments, call.type());
       case Term.Special special -> new Expr.Special(special.form(), arguments, special.type());
-      default -> new Expr.Constant(term.type(), ((Term.Literal) term).value());
+      case Term.Literal literal -> new Expr.Constant(term.type(), literal.value());
+ default -> new Expr.ColumnRef(0, term.type());
     };
   }
 }

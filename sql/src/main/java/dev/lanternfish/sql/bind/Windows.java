@@ -62,9 +62,7 @@ final class Windows {
             orderBy.add(
                 new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
           }
-          if (call.dependsOnTies()) {
-            environment.findings().noteArbitraryChoice();
-          }
+          environment.findings().noteArbitraryChoice();
           if (call.dependsOnTies() && environment.repeatable()) {
             Stream<Term> inputs = Terms.concat(results, arguments).stream().flatMap(Terms::inputs);
             orderBy.addAll(environment.typing().tieBreakers(inputs));
