@@ -22,7 +22,7 @@ enum Sort {
       <int>::numeric; ceil(<num>); round(<num>, 1); extract(dow FROM <date>); (<int>::bigint * 1.5)"""),
   TEXT(
       "text",
-      "'';'a';'B';'ab';'a b';'é';'10';'refund'",
+      "'';'a';'B';'ab';'a b';'€';'10';'refund'",
       """
       (<text> || <text>); upper(<text>); substring(<text> FROM <int> FOR 2); left(<text>, <int>)
       <int>::text; concat(<text>, <int>); replace(<text>, 'a', <text>); trim(<text>); <date>::text

@@ -125,7 +125,7 @@ final class Recursion {
         "recursive query \"%s\" needs more than %d rounds, which is not supported".formatted(item.name(), rounds);
     Function<SqlType, Term> failure = type -> Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type);
     return extra
-        .over(new Rel.Filter(extra.rel(), failure.apply(SqlType.BOOLEAN)))
+        .over(new Rel.Filter(new Rel.Limit(extra.rel(), 0, 1), failure.apply(SqlType.BOOLEAN)))
         .withValues(Terms.types(extra.values()).stream().map(failure).toList());
   }
 
