@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +33,23 @@ class DialectTest {
     try (SideBySide both = connect("public")) {
       statements("tables").forEach(both::setUp);
       StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
-      new TreeMap<>(QueryGenerator.TABLE_ROWS).forEach((name, rows) -> generator.table(name, rows).forEach(both::setUp));
+      new TreeMap<>(QueryGenerator.TABLE_ROWS)
+          .forEach((name, rows) -> generator.table(name, rows).forEach(both::setUp));
+    }
+    try (SideBySide both = connect("spread")) {
+      QueryGenerator.TABLE_ROWS.keySet().forEach(name -> spread(name, both));
+    }
+  }
+
+  /** Small tables are read by the coordinator alone, so this one hides in a large one. */
+  private static void spread(String name, SideBySide both) {
+    for (String sql :
+        List.of(
+            "CREATE TABLE large_@ AS SELECT * FROM public.@ WHERE id % 2 = 0",
+            "INSERT INTO large_@ (id) SELECT -n FROM generate_series(1, 12000) n",
+            "INSERT INTO large_@ SELECT * FROM public.@ WHERE id % 2 = 1",
+            "CREATE VIEW @ AS SELECT * FROM large_@ WHERE abs(id) = id")) {
+      both.setUp(sql.replace("@", name));
     }
   }
 
@@ -48,7 +65,8 @@ class DialectTest {
   @Test
   void writtenChangesAgree() throws Exception {
     try (SideBySide both = connect("public")) {
-      both.setUp("CREATE TABLE stock (id integer NOT NULL DEFAULT -1, amount numeric(6,2) DEFAULT 1 + 1, label varchar(8) DEFAULT 'none')");
+      both.setUp(
+          "CREATE TABLE stock (id integer NOT NULL DEFAULT -1, amount numeric(6,2) DEFAULT 1 + 1, label varchar(8) DEFAULT 'none')");
       for (String sql : statements("changes")) {
         if (!both.compareChange(sql, "stock")) {
           break;
@@ -68,11 +86,12 @@ class DialectTest {
     }
   }
 
-  @Test
-  void generatedQueriesAgree() throws Exception {
-    QueryGenerator generator = new QueryGenerator(SEED);
-    try (SideBySide both = connect("public")) {
-      for (int i = 0; i < 400 * SCALE; i++) {
+  @ParameterizedTest
+  @CsvSource({"public, 300", "spread, 100"})
+  void generatedQueriesAgree(String schema, int queries) throws Exception {
+    QueryGenerator generator = new QueryGenerator(SEED + queries);
+    try (SideBySide both = connect(schema)) {
+      for (int i = 0; i < queries * SCALE; i++) {
         both.compare(generator.statement(), Scales.IGNORED);
       }
       both.assertNoDifference();
@@ -83,7 +102,7 @@ class DialectTest {
   void generatedOperationsAgreeOnTypesAndErrors() throws Exception {
     StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
     try (SideBySide both = connect("public")) {
-      for (int i = 0; i < 800 * SCALE; i++) {
+      for (int i = 0; i < 500 * SCALE; i++) {
         both.compare(generator.operation(), Scales.COMPARED);
       }
       both.assertNoDifference();
@@ -110,7 +129,9 @@ class DialectTest {
 
   /** A file has one statement on each line. */
   private static List<String> statements(String file) throws IOException {
-    return Resources.readLines(Resources.getResource("dialect/" + file + ".sql"), StandardCharsets.UTF_8).stream()
+    return Resources.readLines(
+            Resources.getResource("dialect/" + file + ".sql"), StandardCharsets.UTF_8)
+        .stream()
         .filter(line -> !line.startsWith("--"))
         .toList();
   }

@@ -14,7 +14,8 @@ record ExpressionGenerator(QueryGenerator queries, List<Value> values, int subqu
   record Value(String sql, Sort sort) {}
 
   ExpressionGenerator with(List<Value> more) {
-    return new ExpressionGenerator(queries, Stream.concat(values.stream(), more.stream()).toList(), subqueryDepth);
+    return new ExpressionGenerator(
+        queries, Stream.concat(values.stream(), more.stream()).toList(), subqueryDepth);
   }
 
   ExpressionGenerator withoutSubqueries() {
@@ -35,7 +36,10 @@ record ExpressionGenerator(QueryGenerator queries, List<Value> values, int subqu
 
   String fill(String template, int depth) {
     return HOLE.matcher(template)
-        .replaceAll(hole -> Matcher.quoteReplacement(of(Sort.valueOf(hole.group(1).toUpperCase(Locale.ROOT)), depth)));
+        .replaceAll(
+            hole ->
+                Matcher.quoteReplacement(
+                    of(Sort.valueOf(hole.group(1).toUpperCase(Locale.ROOT)), depth)));
   }
 
   private String subquery(Sort sort) {
@@ -44,13 +48,16 @@ record ExpressionGenerator(QueryGenerator queries, List<Value> values, int subqu
     if (sort != Sort.BOOL) {
       String query = queries.query(List.of(sort), outer);
       return dice.percent(50)
-          ? "(SELECT %s(c0) FROM (%s) %s)".formatted(dice.of("min", "max"), query, queries.newName())
+          ? "(SELECT %s(c0) FROM (%s) %s)"
+              .formatted(dice.of("min", "max"), query, queries.newName())
           : "(SELECT c0 FROM (%s) %s ORDER BY 1 LIMIT 1)".formatted(query, queries.newName());
     }
     Sort compared = dice.of(List.of(Sort.INT, Sort.INT, Sort.TEXT, Sort.NUM));
     String query = queries.query(List.of(compared), outer);
     return dice.percent(35)
         ? "(%sEXISTS (%s))".formatted(dice.of("", "NOT "), query)
-        : "(%s %s (%s))".formatted(outer.of(compared, 1), dice.of("IN", "IN", "NOT IN", "< ANY", ">= ALL"), query);
+        : "(%s %s (%s))"
+            .formatted(
+                outer.of(compared, 1), dice.of("IN", "IN", "NOT IN", "< ANY", ">= ALL"), query);
   }
 }

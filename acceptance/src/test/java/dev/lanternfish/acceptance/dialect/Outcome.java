@@ -10,7 +10,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import org.postgresql.jdbc.PgResultSetMetaData;
 
 /** What a client sees of a statement. Two outcomes are the same if all but the message is. */
 record Outcome(String state, List<String> columns, List<String> rows, String message) {
@@ -55,10 +54,13 @@ record Outcome(String state, List<String> columns, List<String> rows, String mes
     }
     List<String> extra = new ArrayList<>(rows);
     other.rows.forEach(extra::remove);
-    return rows.size() + " rows, with " + (extra.isEmpty() ? rows : extra).stream().limit(4).toList();
+    return rows.size()
+        + " rows, with "
+        + (extra.isEmpty() ? rows : extra).stream().limit(4).toList();
   }
 
-  private static Outcome read(ResultSet result, boolean ordered, Scales scales) throws SQLException {
+  private static Outcome read(ResultSet result, boolean ordered, Scales scales)
+      throws SQLException {
     ResultSetMetaData metadata = result.getMetaData();
     List<String> columns = new ArrayList<>();
     for (int i = 1; i <= metadata.getColumnCount(); i++) {
@@ -78,6 +80,10 @@ record Outcome(String state, List<String> columns, List<String> rows, String mes
   private static String normalized(String value, String column, Scales scales) {
     if (value == null) {
       return "<null>";
+    }
+    if (column.endsWith(" bpchar")) {
+      // A stated difference: a char(n) loses its padding where its type loses the length.
+      return value.stripTrailing();
     }
     if (column.endsWith(" float8") && !value.matches("NaN|-?Infinity")) {
       return new BigDecimal(value).round(FLOAT_DIGITS).stripTrailingZeros().toString();

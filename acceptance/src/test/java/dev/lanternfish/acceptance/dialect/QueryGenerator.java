@@ -15,9 +15,11 @@ import java.util.stream.Stream;
  * tables that they read have an {@code id} and one column of each {@link Sort}.
  */
 final class QueryGenerator {
-  static final Map<String, Integer> TABLE_ROWS = Map.of("none", 0, "few", 4, "several", 9, "many", 24);
+  static final Map<String, Integer> TABLE_ROWS =
+      Map.of("none", 0, "few", 4, "several", 9, "many", 24);
 
-  private static final List<String> TABLES = List.of("few", "several", "many", "few", "several", "many", "several", "none");
+  private static final List<String> TABLES =
+      List.of("few", "several", "many", "few", "several", "many", "several", "none");
   private static final List<Sort> SORTS = List.of(Sort.values());
 
   private final Dice dice;
@@ -74,7 +76,9 @@ final class QueryGenerator {
   }
 
   private List<Sort> sorts() {
-    return IntStream.rangeClosed(0, dice.below(3)).mapToObj(i -> i == 0 ? Sort.INT : dice.of(SORTS)).toList();
+    return IntStream.rangeClosed(0, dice.below(3))
+        .mapToObj(i -> i == 0 ? Sort.INT : dice.of(SORTS))
+        .toList();
   }
 
   private String orderBy(List<Sort> sorts) {
@@ -85,16 +89,19 @@ final class QueryGenerator {
 
   private String select(List<Sort> sorts, ExpressionGenerator outer) {
     From from = from(outer);
-    ExpressionGenerator rows = tablesLeft > -2 ? outer.with(from.values()) : outer.with(from.values()).withoutSubqueries();
+    ExpressionGenerator rows =
+        tablesLeft > -2 ? outer.with(from.values()) : outer.with(from.values()).withoutSubqueries();
     String clauses = "FROM " + from.sql() + where(from, outer, rows);
     ExpressionGenerator own = new ExpressionGenerator(this, from.values(), 0);
     ExpressionGenerator list = rows;
     if (dice.percent(30)) {
-      List<Value> keys = IntStream.range(0, dice.below(3)).mapToObj(_ -> dice.of(from.values())).toList();
+      List<Value> keys =
+          IntStream.range(0, dice.below(3)).mapToObj(_ -> dice.of(from.values())).toList();
       list = outer.with(keys).withoutSubqueries().with(List.of(aggregate(own), aggregate(own)));
       clauses += groupBy(keys) + (dice.percent(30) ? " HAVING " + list.of(Sort.BOOL, 1) : "");
     } else if (dice.percent(20)) {
-      list = outer.with(from.values()).withoutSubqueries().with(Collections.nCopies(4, window(own)));
+      list =
+          outer.with(from.values()).withoutSubqueries().with(Collections.nCopies(4, window(own)));
     }
     StringJoiner items = new StringJoiner(", ");
     for (int i = 0; i < sorts.size(); i++) {
@@ -122,7 +129,10 @@ final class QueryGenerator {
 
   private String groupBy(List<Value> keys) {
     String list = keys.stream().map(Value::sql).collect(Collectors.joining(", "));
-    return " GROUP BY " + (keys.isEmpty() ? "()" : dice.of("%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)").formatted(list));
+    return " GROUP BY "
+        + (keys.isEmpty()
+            ? "()"
+            : dice.of("%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)").formatted(list));
   }
 
   private Value aggregate(ExpressionGenerator rows) {
@@ -138,12 +148,15 @@ final class QueryGenerator {
                 new Value("max(<text>)%s", Sort.TEXT),
                 new Value("min(<time>)%s", Sort.TIME),
                 new Value("bool_or(<bool>)%s", Sort.BOOL)));
-    return new Value(rows.fill(value.sql().formatted(dice.percent(20) ? " FILTER (WHERE <bool>)" : ""), 1), value.sort());
+    return new Value(
+        rows.fill(value.sql().formatted(dice.percent(20) ? " FILTER (WHERE <bool>)" : ""), 1),
+        value.sort());
   }
 
   /** Only functions and frames that give tied rows one value. */
   private Value window(ExpressionGenerator rows) {
-    String function = dice.of("rank()", "dense_rank()", "count(<text>)", "sum(<int>)", "max(<int>)");
+    String function =
+        dice.of("rank()", "dense_rank()", "count(<text>)", "sum(<int>)", "max(<int>)");
     String frame =
         dice.of(
             "",
@@ -151,7 +164,9 @@ final class QueryGenerator {
             " GROUPS 1 PRECEDING EXCLUDE GROUP",
             " RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING");
     String partition = dice.of("", "PARTITION BY <bool> ", "PARTITION BY <text> ");
-    String sql = "(%s OVER (%sORDER BY <int>%s%s) %% 100)::integer".formatted(function, partition, dice.of("", " DESC"), frame);
+    String sql =
+        "(%s OVER (%sORDER BY <int>%s%s) %% 100)::integer"
+            .formatted(function, partition, dice.of("", " DESC"), frame);
     return new Value(rows.fill(sql, 1), Sort.INT);
   }
 
@@ -163,10 +178,16 @@ final class QueryGenerator {
       From right = lateral ? item(outer.with(left.values()), "LATERAL ") : item(outer, "");
       List<Value> both = Stream.concat(left.values().stream(), right.values().stream()).toList();
       // PostgreSQL runs a full join only on an equality, and of columns that it cannot fold.
-      String on = kind.equals("FULL") ? left.values().getFirst().sql() + " = " + right.values().getFirst().sql() : link(left.values(), right.values(), dice.of("=", "=", "=", "<="));
+      String on =
+          kind.equals("FULL")
+              ? left.values().getFirst().sql() + " = " + right.values().getFirst().sql()
+              : link(left.values(), right.values(), dice.of("=", "=", "=", "<="));
       if (dice.percent(40)) {
-        ExpressionGenerator condition = kind.equals("FULL") ? new ExpressionGenerator(this, both, 0) : outer.with(both);
-        on += (kind.equals("FULL") || dice.percent(75) ? " AND " : " OR ") + condition.of(Sort.BOOL, 1);
+        ExpressionGenerator condition =
+            kind.equals("FULL") ? new ExpressionGenerator(this, both, 0) : outer.with(both);
+        on +=
+            (kind.equals("FULL") || dice.percent(75) ? " AND " : " OR ")
+                + condition.of(Sort.BOOL, 1);
       }
       left = new From("%s %s JOIN %s ON %s".formatted(left.sql(), kind, right.sql(), on), both);
     }
@@ -179,12 +200,15 @@ final class QueryGenerator {
       List<Sort> sorts = sorts();
       return new From(
           "%s(%s) %s".formatted(lateral, query(sorts, outer), name),
-          IntStream.range(0, sorts.size()).mapToObj(i -> new Value(name + ".c" + i, sorts.get(i))).toList());
+          IntStream.range(0, sorts.size())
+              .mapToObj(i -> new Value(name + ".c" + i, sorts.get(i)))
+              .toList());
     }
     if (dice.percent(lateral.isEmpty() ? 6 : 80)) {
       String function = dice.of("generate_series(1, <int> % 4)", "unnest(ARRAY[<int>, <int>])");
       return new From(
-          "%s %s (n)".formatted(outer.withoutSubqueries().fill(function, 0), name), List.of(new Value(name + ".n", Sort.INT)));
+          "%s %s (n)".formatted(outer.withoutSubqueries().fill(function, 0), name),
+          List.of(new Value(name + ".n", Sort.INT)));
     }
     return new From(dice.of(TABLES) + " " + name, columnsOf(name));
   }

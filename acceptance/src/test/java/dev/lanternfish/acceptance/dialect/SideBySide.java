@@ -1,12 +1,13 @@
 package dev.lanternfish.acceptance.dialect;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.lanternfish.acceptance.dialect.Outcome.Scales;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Runs statements on Lanternfish and on PostgreSQL, and collects where they differ. */
 final class SideBySide implements AutoCloseable {
@@ -55,7 +56,10 @@ final class SideBySide implements AutoCloseable {
   /** Compares a change, and then the table. Once they differ, later changes would prove nothing. */
   boolean compareChange(String sql, String table) {
     boolean sameReply = compare(sql, Scales.COMPARED);
-    return compare("SELECT * FROM " + table + " -- after " + sql.replace("ORDER BY", "order by"), Scales.COMPARED) && sameReply;
+    return compare(
+            "SELECT * FROM " + table + " -- after " + sql.replace("ORDER BY", "order by"),
+            Scales.COMPARED)
+        && sameReply;
   }
 
   Connection lanternfish() {
@@ -65,7 +69,8 @@ final class SideBySide implements AutoCloseable {
   /** Shows the shortest statements first, since they are the easiest to debug. */
   void assertNoDifference() {
     System.out.printf(
-        "%d statements, %d with rows, %d errors, %d differences%n", statements, withRows, errors, differences.size());
+        "%d statements, %d with rows, %d errors, %d differences%n",
+        statements, withRows, errors, differences.size());
     differences.sort(Comparator.comparing(String::length));
     assertThat(differences.size()).withFailMessage(() -> String.join("", differences)).isZero();
     assertThat(withRows).isPositive();

@@ -75,7 +75,10 @@ enum Sort {
   }
 
   String template(Dice dice) {
-    String all = dice.percent(this == BOOL ? 8 : 25) ? ANY_SORT.replace("same", name().toLowerCase(Locale.ROOT)) : templates;
+    String all =
+        dice.percent(this == BOOL ? 8 : 25)
+            ? ANY_SORT.replace("same", name().toLowerCase(Locale.ROOT))
+            : templates;
     return dice.of(all.split("[;\n]")).strip();
   }
 }

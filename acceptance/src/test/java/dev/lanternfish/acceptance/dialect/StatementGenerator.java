@@ -21,8 +21,20 @@ final class StatementGenerator {
       abs(@); sqrt(@); ln(@); round(@); round(@, @); mod(@, @); length(@); substr(@, @, @)
       extract(hour FROM @); date_trunc('day', @); concat(@, @); sum(@); avg(@); max(@); to_jsonb(@)""";
   private static final String[] ODD_OPERANDS = {
-    "'1'", "'x'", "NULL", "2147483647", "0", "2.5", "c_int::bigint", "c_int::smallint", "c_num::float8",
-    "c_int::real", "c_text::varchar", "c_text::char(3)", "c_time::timestamptz", "(c_time - c_date)"
+    "'1'",
+    "'x'",
+    "NULL",
+    "2147483647",
+    "0",
+    "2.5",
+    "c_int::bigint",
+    "c_int::smallint",
+    "c_num::float8",
+    "c_int::real",
+    "c_text::varchar",
+    "c_text::char(3)",
+    "c_time::timestamptz",
+    "(c_time - c_date)"
   };
 
   private final QueryGenerator queries;
@@ -41,13 +53,19 @@ final class StatementGenerator {
             .map(sort -> sort.column() + " " + sort.sqlType)
             .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (id integer, ", ")")));
     for (List<Integer> ids : Lists.partition(IntStream.range(0, rows).boxed().toList(), 5)) {
-      statements.add("INSERT INTO " + name + " VALUES " + ids.stream().map(this::row).collect(Collectors.joining(", ")));
+      statements.add(
+          "INSERT INTO "
+              + name
+              + " VALUES "
+              + ids.stream().map(this::row).collect(Collectors.joining(", ")));
     }
     return statements;
   }
 
   private String row(int id) {
-    return SORTS.stream().map(sort -> sort.literal(dice)).collect(Collectors.joining(", ", "(" + id + ", ", ")"));
+    return SORTS.stream()
+        .map(sort -> sort.literal(dice))
+        .collect(Collectors.joining(", ", "(" + id + ", ", ")"));
   }
 
   /** One operation on every row, so that both engines must meet the same errors. */
@@ -65,17 +83,27 @@ final class StatementGenerator {
     ExpressionGenerator source = queries.start(QueryGenerator.columnsOf("s"));
     // A source row's id is unique, so no target row has a choice of matches.
     return switch (dice.below(7)) {
-      case 0, 1 -> source.fill("INSERT INTO changed (id, c_int, c_text) SELECT id, <int> % 20, left(<text>, 5) FROM many s WHERE <bool>", 1);
-      case 2 -> target.fill("UPDATE changed SET c_int = <int> % 20, c_bool = <bool> WHERE <bool>", 2);
-      case 3 -> joined.fill("UPDATE changed SET c_text = left(<text>, 5) FROM several s WHERE s.id = changed.c_int AND <bool>", 1);
+      case 0, 1 ->
+          source.fill(
+              "INSERT INTO changed (id, c_int, c_text) SELECT id, <int> % 20, left(<text>, 5) FROM many s WHERE <bool>",
+              1);
+      case 2 ->
+          target.fill("UPDATE changed SET c_int = <int> % 20, c_bool = <bool> WHERE <bool>", 2);
+      case 3 ->
+          joined.fill(
+              "UPDATE changed SET c_text = left(<text>, 5) FROM several s WHERE s.id = changed.c_int AND <bool>",
+              1);
       case 4 -> target.fill("DELETE FROM changed WHERE <bool>", 2);
-      case 5 -> joined.fill("DELETE FROM changed USING few s WHERE s.c_int = changed.c_int AND <bool>", 1);
+      case 5 ->
+          joined.fill(
+              "DELETE FROM changed USING few s WHERE s.c_int = changed.c_int AND <bool>", 1);
       default ->
           joined.fill(
                   "MERGE INTO changed USING many s ON s.id = changed.id WHEN MATCHED AND <bool> THEN DELETE"
                       + " WHEN MATCHED AND <bool> THEN UPDATE SET c_num = <num> % 100",
                   1)
-              + source.fill(" WHEN NOT MATCHED AND <bool> THEN INSERT VALUES (s.id, <int> % 20)", 1);
+              + source.fill(
+                  " WHEN NOT MATCHED AND <bool> THEN INSERT VALUES (s.id, <int> % 20)", 1);
     };
   }
 }

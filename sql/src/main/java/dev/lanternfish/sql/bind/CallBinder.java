@@ -5,13 +5,12 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
-import dev.lanternfish.expr.Signature;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -25,10 +24,16 @@ final class CallBinder {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
   private static final Map<String, String> SYNONYMS =
       Map.of(
-          "current_timestamp", "now",
-          "row_to_json", "to_json", "user", "current_user",
-          "current_role", "current_user",
-          "current_catalog", "current_database");
+          "current_timestamp",
+          "now",
+          "row_to_json",
+          "to_json",
+          "user",
+          "current_user",
+          "current_role",
+          "current_user",
+          "current_catalog",
+          "current_database");
   private static final List<String> INTERVAL_PARTS =
       List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
   private static final Set<String> CAST_FUNCTIONS =
@@ -82,6 +87,9 @@ final class CallBinder {
     }
     if (arguments.size() == 1 && CAST_FUNCTIONS.contains(name)) {
       return typing.cast(arguments.getFirst(), TypeName.of(name).resolve(), CastContext.EXPLICIT);
+    }
+    if (arguments.size() == 2 && name.equals("nullif")) {
+      return new PredicateBinder(scope).nullIf(arguments.get(0), arguments.get(1));
     }
     if (!arguments.isEmpty() && name.matches("greatest|least")) {
       return typing.call(

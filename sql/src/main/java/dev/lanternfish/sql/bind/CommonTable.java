@@ -38,7 +38,8 @@ final class CommonTable {
   /** The scope with the clause's tables in it. */
   static Scope define(With with, Scope outer) {
     Environment environment = outer.environment();
-    StatementLimits.check(with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
+    StatementLimits.check(
+        with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
     for (With.Item item : with.recursive() ? with.items() : List.<With.Item>of()) {
       environment = environment.with(item.name(), CommonTable::refuseRecursion);
     }
@@ -46,11 +47,13 @@ final class CommonTable {
     for (With.Item item : with.items()) {
       if (!names.add(item.name())) {
         throw new SqlException(
-            SqlState.DUPLICATE_ALIAS, "WITH query name \"" + item.name() + "\" specified more than once");
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name() + "\" specified more than once");
       }
       boolean unsteady = environment.findings().unsteadyCtes().contains(item.name());
       Scope inside = outer.with(unsteady ? environment.madeRepeatable() : environment);
-      environment = environment.with(item.name(), new CommonTable(item, with.recursive(), inside)::use);
+      environment =
+          environment.with(item.name(), new CommonTable(item, with.recursive(), inside)::use);
     }
     return outer.with(environment);
   }
@@ -82,6 +85,7 @@ final class CommonTable {
 
   private Output copy() {
     Optional<Output> unrolled = recursive ? Recursion.bind(item, scope) : Optional.empty();
-    return unrolled.orElseGet(() -> QueryBinder.typed(item.query(), scope).renamed(item.name(), item.columnNames()));
+    return unrolled.orElseGet(
+        () -> QueryBinder.typed(item.query(), scope).renamed(item.name(), item.columnNames()));
   }
 }

@@ -33,7 +33,8 @@ record Environment(
     return new Environment(catalog, typing, findings, parameters, Map.of(), false, false);
   }
 
-  Environment with(String name, Supplier<Output> table) { Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
+  Environment with(String name, Supplier<Output> table) {
+    Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
     tables.put(name, table);
     return new Environment(catalog, typing, findings, parameters, tables, repeatable, stored);
   }

@@ -74,7 +74,7 @@ final class ExpressionBinder {
               slice.high() == null ? Terms.integer(Integer.MAX_VALUE) : index(slice.high()));
       case Expression.Call call -> new CallBinder(scope).bind(call);
       case Expression.FieldOf access -> new RowBinder(scope).field(access);
- case Expression.Row _, Expression.Star _ ->
+      case Expression.Row _, Expression.Star _ ->
           throw SqlException.unsupported("a row as a value");
       case Expression.Default _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");

@@ -18,7 +18,7 @@ final class Findings {
   private final Map<Term, Integer> samples = new HashMap<>();
   private final Set<String> unsteadyCtes;
   private boolean expandsArrays;
- private int depth;
+  private int depth;
   private long terms;
   private int sources;
   private int volatileCalls;
@@ -87,7 +87,9 @@ final class Findings {
     return volatileCalls;
   }
 
-  /** Notes a LIMIT, a DISTINCT ON or a window function, whose result may depend on how ties fall. */
+  /**
+   * Notes a LIMIT, a DISTINCT ON or a window function, whose result may depend on how ties fall.
+   */
   void noteArbitraryChoice() {
     arbitraryChoices++;
   }

@@ -6,7 +6,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
-import dev.lanternfish.expr.Signature;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -52,7 +51,9 @@ final class FunctionTableBinder {
       output = generate(table, name);
     }
     Source source = Source.of(output, new QualifiedName(null, name), table.alias());
-    return output.fields().size() == 1 && !READERS.contains(first.name()) ? source.as(Source.RowKind.SCALAR) : source;
+    return output.fields().size() == 1 && !READERS.contains(first.name())
+        ? source.as(Source.RowKind.SCALAR)
+        : source;
   }
 
   static boolean returnsSet(Call call) {

@@ -2,7 +2,6 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -20,8 +19,8 @@ final class Generators {
   private int uses;
 
   List<Variable> add(Rel.Generator call) {
- String function = call.function();
- List<Term> arguments = call.arguments();
+    String function = call.function();
+    List<Term> arguments = call.arguments();
     uses++;
     int depth =
         arguments.stream()

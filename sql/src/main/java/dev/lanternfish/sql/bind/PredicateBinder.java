@@ -13,12 +13,19 @@ import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tests and comparisons that are syntax, for single values and for rows. */
 final class PredicateBinder {
+  /** PostgreSQL compares within each of these without a cast, where we widen one side. */
+  private static final List<Set<Kind>> MIXED_OPERATORS =
+      List.of(
+          Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT),
+          Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ));
+
   private final Scope scope;
   private final Typing typing;
 
@@ -58,6 +65,17 @@ final class PredicateBinder {
     return Terms.isDistinct(operands.get(0), operands.get(1));
   }
 
+  /** Its type is the left one of the operator that PostgreSQL would choose for the equality. */
+  Term nullIf(Term left, Term right) {
+    List<Term> compared = typing.call("=", left, right).arguments();
+    SqlType type = compared.getFirst().type();
+    boolean mixedOperator =
+        MIXED_OPERATORS.stream()
+            .anyMatch(kinds -> kinds.containsAll(List.of(left.type().kind(), type.kind())));
+    Term result = typing.call("nullif", compared.toArray(Term[]::new));
+    return typing.cast(result, mixedOperator ? left.type() : type, CastContext.EXPLICIT);
+  }
+
   Term between(Expression.Between between) {
     List<Term> operand = row(between.operand());
     List<Term> low = row(between.low());
@@ -85,8 +103,10 @@ final class PredicateBinder {
     }
     // The list takes the common type, and then the operand and the list choose an operator.
     Term sample = Terms.nullOf(common.get());
-    SqlType type = typing.resolve("=", List.of(operand.getFirst(), sample)).parameters().getLast();
-    type = Casts.commonType("IN", List.of(type, common.get())).unbounded();
+    SqlType type =
+        Casts.commonType(
+                "IN", typing.resolve("=", List.of(operand.getFirst(), sample)).parameters())
+            .unbounded();
     List<Term> operands = new ArrayList<>();
     for (Term term : all) {
       Term listed = operands.isEmpty() ? term : typing.argument(term, common.get());

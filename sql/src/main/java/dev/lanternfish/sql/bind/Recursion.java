@@ -36,7 +36,9 @@ final class Recursion {
     this.item = item;
     this.scope = scope.with(scope.environment().madeRepeatable());
     this.kind = union.kind();
-    this.start = QueryExpression.of(first.size() == 1 ? first.getFirst() : new QueryBody.SetOperation(kind, first));
+    this.start =
+        QueryExpression.of(
+            first.size() == 1 ? first.getFirst() : new QueryBody.SetOperation(kind, first));
     this.step = QueryExpression.of(union.operands().getLast());
   }
 
@@ -63,7 +65,8 @@ final class Recursion {
     // Under UNION a round here also sees old rows, which is the same only if rows are independent.
     boolean rowsInteract = kind == Rel.SetKind.UNION && findings.arbitraryChoices() > choicesBefore;
     if (findings.volatileCalls() > volatileBefore || rowsInteract) {
-      throw SqlException.unsupported("a recursive query with a volatile function, or with UNION and a window or LIMIT");
+      throw SqlException.unsupported(
+          "a recursive query with a volatile function, or with UNION and a window or LIMIT");
     }
     int rounds = scope.isInExpression() ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
     List<Output> parts = new ArrayList<>(List.of(first, fitted(second, first)));
@@ -95,7 +98,9 @@ final class Recursion {
           if (++selfReferences > 1) {
             throw new SqlException(
                 SqlState.INVALID_RECURSION,
-                "recursive reference to query \"" + item.name() + "\" must not appear more than once");
+                "recursive reference to query \""
+                    + item.name()
+                    + "\" must not appear more than once");
           }
           return previous;
         };
@@ -111,19 +116,25 @@ final class Recursion {
           "recursive query \"%s\" has types %s in its non-recursive term but %s overall"
               .formatted(item.name(), Terms.types(shape.values()), Terms.types(common)));
     }
-    return QueryBinder.castColumns(rows, common, scope.typing()).renamed(item.name(), shape.names());
+    return QueryBinder.castColumns(rows, common, scope.typing())
+        .renamed(item.name(), shape.names());
   }
 
   /** Its columns fail too, or a filter pushed down into it could drop its rows unnoticed. */
   private Output overflow(int rounds) {
     Output extra = round(rounds + 1);
     if (kind == Rel.SetKind.UNION) {
-      Output known = union(Rel.SetKind.UNION_ALL, IntStream.rangeClosed(0, rounds).mapToObj(this::round).toList());
+      Output known =
+          union(
+              Rel.SetKind.UNION_ALL,
+              IntStream.rangeClosed(0, rounds).mapToObj(this::round).toList());
       extra = union(Rel.SetKind.EXCEPT, List.of(extra, known));
     }
     String message =
-        "recursive query \"%s\" needs more than %d rounds, which is not supported".formatted(item.name(), rounds);
-    Function<SqlType, Term> failure = type -> Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type);
+        "recursive query \"%s\" needs more than %d rounds, which is not supported"
+            .formatted(item.name(), rounds);
+    Function<SqlType, Term> failure =
+        type -> Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type);
     return extra
         .over(new Rel.Filter(new Rel.Limit(extra.rel(), 0, 1), failure.apply(SqlType.BOOLEAN)))
         .withValues(Terms.types(extra.values()).stream().map(failure).toList());
@@ -131,7 +142,9 @@ final class Recursion {
 
   private Output union(Rel.SetKind operator, List<Output> parts) {
     List<Variable> variables =
-        parts.getFirst().fields().stream().map(field -> new Variable(field.name(), field.value().type())).toList();
+        parts.getFirst().fields().stream()
+            .map(field -> new Variable(field.name(), field.value().type()))
+            .toList();
     return QueryBinder.combine(operator, parts, variables, scope.typing());
   }
 }

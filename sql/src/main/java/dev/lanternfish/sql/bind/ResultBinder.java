@@ -157,8 +157,11 @@ final class ResultBinder {
       return Optional.empty();
     }
     Term term = typing.required(scope.in(Clause.LIMIT).bind(written), SqlType.BIGINT, clause);
-    if (scope.source().fields().stream().anyMatch(field -> Terms.inputs(term).anyMatch(field.value()::equals))) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "argument of " + clause + " must not contain variables");
+    if (scope.source().fields().stream()
+        .anyMatch(field -> Terms.inputs(term).anyMatch(field.value()::equals))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "argument of " + clause + " must not contain variables");
     }
     Long count = (Long) typing.constant(term, "a " + clause);
     if (count != null && count < 0) {

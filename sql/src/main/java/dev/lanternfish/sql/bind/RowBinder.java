@@ -6,8 +6,8 @@ import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.syntax.Expression.Call;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,9 @@ final class RowBinder {
   /** A function's arguments. Those that make JSON take a table's whole row as an object. */
   List<Term> arguments(String function, List<Expression> written) {
     Optional<List<Field>> row =
-        TO_JSON.contains(function) && written.size() == 1 ? scope.wholeRow(written.getFirst()) : Optional.empty();
+        TO_JSON.contains(function) && written.size() == 1
+            ? scope.wholeRow(written.getFirst())
+            : Optional.empty();
     return row.map(fields -> List.of(json(fields))).orElseGet(() -> scope.bindAll(written));
   }
 
@@ -39,10 +41,12 @@ final class RowBinder {
     List<Term> parts = new ArrayList<>(List.of(Terms.text("{")));
     for (Field field : fields) {
       parts.add(Terms.text(parts.size() > 1 ? "," : ""));
-      parts.addAll(List.of(jsonText(Terms.text(field.name())), Terms.text(":"), jsonText(field.value())));
+      parts.addAll(
+          List.of(jsonText(Terms.text(field.name())), Terms.text(":"), jsonText(field.value())));
     }
     parts.add(Terms.text("}"));
-    return typing.cast(typing.call("concat", parts.toArray(Term[]::new)), SqlType.JSON, CastContext.EXPLICIT);
+    return typing.cast(
+        typing.call("concat", parts.toArray(Term[]::new)), SqlType.JSON, CastContext.EXPLICIT);
   }
 
   private Term jsonText(Term value) {
@@ -56,7 +60,8 @@ final class RowBinder {
       return expandArray(call, access.name());
     }
     if (access.operand() instanceof Call call && FunctionTableBinder.returnsSet(call)) {
-      List<Variable> columns = new CallBinder(scope).generate(call.name(), scope.bindAll(call.arguments()));
+      List<Variable> columns =
+          new CallBinder(scope).generate(call.name(), scope.bindAll(call.arguments()));
       return named(Output.of(Rel.ONE_ROW, columns).fields(), access.name());
     }
     if (access.name().equals("x") && scope.findings().expandsArrays()) {
@@ -70,11 +75,15 @@ final class RowBinder {
     List<Expression> array = call.arguments();
     return scope.bind(
         field.equals("n")
-            ? Call.of("generate_subscripts", Terms.concat(array, List.of(new Expression.NumberLiteral("1"))))
+            ? Call.of(
+                "generate_subscripts",
+                Terms.concat(array, List.of(new Expression.NumberLiteral("1"))))
             : Call.of("unnest", array));
   }
 
   private static Term named(List<Field> fields, String name) {
-    return Source.find(fields, name).orElseThrow(() -> SqlException.unsupported("a row as a value")).value();
+    return Source.find(fields, name)
+        .orElseThrow(() -> SqlException.unsupported("a row as a value"))
+        .value();
   }
 }

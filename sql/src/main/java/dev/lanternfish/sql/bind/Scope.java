@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
@@ -11,7 +13,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** The columns that an expression can see, from its own query outwards. */
 record Scope(
@@ -88,13 +89,17 @@ record Scope(
         switch (expression) {
           case Expression.Star star -> star.qualifier();
           case Expression.ColumnName(List<String> parts)
-              when parts.size() == 1 && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent()).isEmpty() ->
+              when parts.size() == 1
+                  && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent())
+                      .isEmpty() ->
               parts;
           default -> List.of();
         };
     return name.isEmpty()
         ? Optional.empty()
-        : table(name).filter(table -> table.rowKind() == Source.RowKind.FIELDS).map(_ -> star(name));
+        : table(name)
+            .filter(table -> table.rowKind() == Source.RowKind.FIELDS)
+            .map(_ -> star(name));
   }
 
   /** The columns that {@code *} or {@code table.*} stands for. */
@@ -112,17 +117,23 @@ record Scope(
   }
 
   private Optional<Source.Table> table(List<String> qualifier) {
-    return nearest(source -> source.table(qualifier).isPresent()).flatMap(owner -> owner.source.table(qualifier));
+    return nearest(source -> source.table(qualifier).isPresent())
+        .flatMap(owner -> owner.source.table(qualifier));
   }
 
   private Scope owner(List<String> qualifier) {
     return nearest(source -> source.table(qualifier).isPresent())
         .orElseThrow(
-            () -> new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "missing FROM-clause entry for table \"" + qualifier.getLast() + "\""));
   }
 
   private Optional<Scope> nearest(Predicate<Source> test) {
-    return Stream.iterate(this, Objects::nonNull, Scope::outer).filter(scope -> test.test(scope.source)).findFirst();
+    return Stream.iterate(this, Objects::nonNull, Scope::outer)
+        .filter(scope -> test.test(scope.source))
+        .findFirst();
   }
 
   private Term read(Field field, Scope owner) {

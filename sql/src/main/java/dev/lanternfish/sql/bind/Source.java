@@ -48,7 +48,13 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
     return new Source(
         rel,
         fields,
-        tables.stream().map(table -> table.rowKind() == RowKind.SCALAR ? table : new Table(table.name(), table.fields(), kind)).toList());
+        tables.stream()
+            .map(
+                table ->
+                    table.rowKind() == RowKind.SCALAR
+                        ? table
+                        : new Table(table.name(), table.fields(), kind))
+            .toList());
   }
 
   /** The names of both, over a relation that joins them. */

@@ -95,7 +95,8 @@ public final class StatementBinder {
         typing.checkConstants(filter.condition());
       }
     }
-    List<Column> columns = output.fields().stream()
+    List<Column> columns =
+        output.fields().stream()
             .map(field -> new Column(field.name(), field.value().type()))
             .toList();
     return new BoundStatement.Rows(output.query(), columns, environment.findings().relations());

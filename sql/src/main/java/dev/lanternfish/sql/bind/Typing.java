@@ -100,7 +100,10 @@ final class Typing {
 
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
-    return new Term.Call(signature.name(), arguments(List.of(arguments), signature.parameters()), signature.result());
+    return new Term.Call(
+        signature.name(),
+        arguments(List.of(arguments), signature.parameters()),
+        signature.result());
   }
 
   Rel.Generator generator(String function, List<Term> arguments) {
@@ -108,7 +111,9 @@ final class Typing {
     return new Rel.Generator(
         function,
         arguments(arguments, signature.parameters()),
-        signature.columns().stream().map(column -> new Variable(column.name(), column.type())).toList());
+        signature.columns().stream()
+            .map(column -> new Variable(column.name(), column.type()))
+            .toList());
   }
 
   /** A term that rows are sorted or grouped by. */
@@ -175,7 +180,7 @@ final class Typing {
       case Term.Call call -> new Expr.Call(call.function(), arguments, call.type());
       case Term.Special special -> new Expr.Special(special.form(), arguments, special.type());
       case Term.Literal literal -> new Expr.Constant(term.type(), literal.value());
- default -> new Expr.ColumnRef(0, term.type());
+      default -> new Expr.ColumnRef(0, term.type());
     };
   }
 }
