@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.system;
+import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ final class CatalogMacros {
   private static final SqlType TEXT = SqlType.TEXT;
   private static final SqlType INTEGER = SqlType.INTEGER;
   private static final SqlType BOOLEAN = SqlType.BOOLEAN;
+  private static final String FOLDED = "CASE WHEN strpos($1, '\"') > 0 THEN $1 ELSE lower($1) END";
   private static final Map<String, CatalogFunction> BY_SIGNATURE = new HashMap<>();
 
   static {
@@ -26,9 +28,9 @@ final class CatalogMacros {
     define("pg_relation_size pg_table_size pg_total_relation_size", SqlType.BIGINT, ofRelation("bytes"), OID);
     define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID);
     define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID, BOOLEAN);
-    define("to_regclass", TEXT, "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = $1)", TEXT);
-    define("regclassin", OID, "(SELECT oid FROM system.relation_spellings WHERE spelling = $1)", TEXT);
-    define("regnamespacein", OID, "(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)", TEXT);
+    define("to_regclass", TEXT, "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = " + FOLDED + ")", TEXT);
+    define("regclassin", OID, orMissing("(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")", Keyspace.RELATIONS), TEXT);
+    define("regnamespacein", OID, orMissing("(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)", Keyspace.SCHEMAS), TEXT);
     define("regnamespaceout", TEXT, "(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1)", OID);
     define("pg_get_userbyid", SqlType.NAME, "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)", OID);
     define("obj_description", TEXT, comment("0"), OID);
@@ -74,5 +76,13 @@ final class CatalogMacros {
 
   private static String comment(String column) {
     return "(SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = " + column + ")";
+  }
+
+  /** The oid that a name stands for. A number stands for itself, and an unknown name is an error. */
+  private static String orMissing(String lookup, Keyspace<?> kind) {
+    return """
+        CASE WHEN $1 ~ '^[0-9]+$' THEN $1::oid WHEN $1 IS NOT NULL
+        THEN coalesce(%s, raise_error('%s', '%s "' || $1 || '" does not exist')::oid) END"""
+        .formatted(lookup, kind.missing().code(), kind.noun());
   }
 }

@@ -1,0 +1,147 @@
+"""Uses a cluster through each Python client. The argument names the client; PG* variables say where."""
+
+import asyncio
+import datetime
+import decimal
+import os
+import sys
+import uuid
+
+ROW = (
+    2**40,
+    "naïve 🐟",
+    1.5,
+    decimal.Decimal("-12.30"),
+    True,
+    datetime.date(2026, 1, 4),
+    datetime.datetime(2026, 1, 4, 5, 6, 7, 8),
+    datetime.datetime(2026, 1, 4, 5, 6, 7, tzinfo=datetime.timezone.utc),
+    uuid.UUID(int=7),
+    b"\x00\xff",
+    ["a", None],
+)
+COLUMNS = """(a bigint, b text, c float8, d numeric(6, 2), e boolean, f date, g timestamp,
+              h timestamptz, i uuid, j bytea, k text[])"""
+
+
+def check(actual, expected):
+    assert actual == expected, f"{actual!r} is not {expected!r}"
+
+
+def use_psycopg():
+    import psycopg
+
+    with psycopg.connect() as db:
+        db.execute(f"CREATE TABLE by_psycopg {COLUMNS}")
+        db.cursor().executemany(f"INSERT INTO by_psycopg VALUES ({', '.join(['%s'] * len(ROW))})", [ROW] * 7)
+        for run in range(8):
+            found = db.execute("SELECT * FROM by_psycopg WHERE a = %s", [ROW[0]], binary=run % 2 == 0)
+            check(found.fetchall(), [ROW] * 7)
+        db.commit()
+        try:
+            with db.transaction():
+                db.execute("DELETE FROM by_psycopg")
+                db.execute("SELECT 1 / 0")
+        except psycopg.errors.DivisionByZero:
+            pass
+        with db.cursor().copy("COPY by_psycopg FROM STDIN") as copy:
+            copy.write_row(ROW)
+        with db.cursor(name="server_side") as cursor:
+            cursor.execute("SELECT * FROM by_psycopg WHERE b = %s", [ROW[1]])
+            check(cursor.fetchmany(3), [ROW] * 3)
+            check(cursor.fetchall(), [ROW] * 5)
+        with db.cursor().copy("COPY (SELECT a, b FROM by_psycopg) TO STDOUT") as copy:
+            check(list(copy.rows()), [(str(ROW[0]), ROW[1])] * 8)
+        check(db.execute("SELECT ai_classify(%s, %s)", ["text", ["only"]]).fetchone(), ("only",))
+
+
+async def with_asyncpg():
+    import asyncpg
+
+    async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
+        async with pool.acquire() as db:
+            await db.execute(f"CREATE TABLE by_asyncpg {COLUMNS}")
+            marks = ", ".join(f"${i + 1}" for i in range(len(ROW)))
+            await db.executemany(f"INSERT INTO by_asyncpg VALUES ({marks})", [ROW] * 3)
+            check(tuple(await db.fetchrow("SELECT * FROM by_asyncpg")), ROW)
+            await db.execute("ALTER TABLE by_asyncpg ADD COLUMN l int")
+            check(tuple(await db.fetchrow("SELECT * FROM by_asyncpg")), (*ROW, None))
+            async with db.transaction():
+                check([row["a"] async for row in db.cursor("SELECT a FROM by_asyncpg", prefetch=2)], [ROW[0]] * 3)
+            await db.execute("CREATE TABLE copied (n bigint, t text)")
+            await db.copy_records_to_table("copied", records=[(1, "a"), (2, None)])
+            check([tuple(row) for row in await db.fetch("SELECT * FROM copied ORDER BY n")], [(1, "a"), (2, None)])
+        check(len(await pool.fetchval("SELECT ai_embed($1)", "text")), 16)
+        check(await pool.fetchval("SELECT count(*) FROM by_asyncpg WHERE a = ANY($1)", [1, ROW[0]]), 3)
+
+
+def use_asyncpg():
+    asyncio.run(with_asyncpg())
+
+
+def use_pandas():
+    import pandas
+    import sqlalchemy
+
+    frame = pandas.DataFrame(
+        {"n": [1, 2], "x": [0.5, 1.5], "t": ["a", None], "at": pandas.to_datetime(["2026-01-04", "2026-01-05"])}
+    )
+    for driver in ["psycopg", "psycopg2"]:
+        engine = sqlalchemy.create_engine(f"postgresql+{driver}://")
+        frame.to_sql("by_pandas", engine, index=False, if_exists="replace")
+        pandas.testing.assert_frame_equal(pandas.read_sql("SELECT * FROM by_pandas ORDER BY n", engine), frame)
+        whole = pandas.read_sql_table("by_pandas", engine).sort_values("n", ignore_index=True)
+        pandas.testing.assert_frame_equal(whole, frame)
+        inspector = sqlalchemy.inspect(engine)
+        assert "by_pandas" in inspector.get_table_names()
+        assert "public" in inspector.get_schema_names()
+        check([str(column["type"]) for column in inspector.get_columns("by_pandas")],
+              ["BIGINT", "DOUBLE PRECISION", "TEXT", "TIMESTAMP"])
+
+
+def use_dbt_statements():
+    """The steps that dbt takes for a table model and an incremental model, over its driver."""
+    import psycopg2
+
+    db = psycopg2.connect(application_name="dbt")
+    db.autocommit = True
+    cursor = db.cursor()
+    schema = f'"{os.environ["PGDATABASE"]}"."marts"'
+
+    def rows(sql):
+        cursor.execute('/* {"app": "dbt"} */\n' + sql)
+        return cursor.fetchall() if cursor.description else None
+
+    rows('create schema if not exists "marts"')
+    assert ("marts",) in rows("select distinct nspname from pg_namespace")
+    for run in [1, 2]:
+        existing = rows("""
+            select tablename, 'table' from pg_tables where schemaname ilike 'marts'
+            union all select viewname, 'view' from pg_views where schemaname ilike 'marts'
+            union all select matviewname, 'matview' from pg_matviews where schemaname ilike 'marts'""")
+        check(sorted(existing), [] if run == 1 else [("model", "table"), ("on_top", "view")])
+        check(rows("select d.refobjid from pg_depend d join pg_rewrite r on r.oid = d.objid"), [])
+        rows("BEGIN")
+        rows(f'create table {schema}."model__dbt_tmp" as (select {run} as id, \'a\' as note);')
+        if existing:
+            rows(f'alter table {schema}."model" rename to "model__dbt_backup"')
+        rows(f'alter table {schema}."model__dbt_tmp" rename to "model"')
+        rows("COMMIT")
+        rows(f'drop table if exists {schema}."model__dbt_backup" cascade')
+        rows(f'create view {schema}."on_top" as (select * from {schema}."model");')
+        check(rows("select * from marts.on_top"), [(run, "a")])
+
+    rows("""create temporary table "increment" as (select 2 as id, 'b' as note union all select 3, 'c');""")
+    rows("BEGIN")
+    check(
+        rows("""select column_name, data_type, character_maximum_length, numeric_precision
+                from INFORMATION_SCHEMA.columns where table_name = 'increment' order by ordinal_position"""),
+        [("id", "integer", None, 32), ("note", "text", None, None)],
+    )
+    rows(f"""delete from {schema}."model" as target where (id) in (select distinct id from "increment");
+             insert into {schema}."model" ("id", "note") (select "id", "note" from "increment")""")
+    rows("COMMIT")
+    check(rows("select * from marts.on_top order by id"), [(2, "b"), (3, "c")])
+
+
+globals()["use_" + sys.argv[1]]()

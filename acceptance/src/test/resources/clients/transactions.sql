@@ -1,0 +1,85 @@
+-- psql must print the same for Lanternfish as for PostgreSQL.
+CREATE TABLE t (id int NOT NULL, note text DEFAULT 'none');
+BEGIN;
+INSERT INTO t VALUES (1, 'a'), (2, 'b');
+SELECT count(*) FROM t;
+SAVEPOINT one;
+UPDATE t SET note = 'changed' WHERE id = 1;
+CREATE TABLE inner_table AS SELECT * FROM t;
+SET statement_timeout = '90s';
+SELECT 1 / 0;
+SELECT 1;
+ROLLBACK TO one;
+SHOW statement_timeout;
+SELECT * FROM t ORDER BY id;
+SELECT * FROM inner_table;
+ROLLBACK TO one;
+RELEASE one;
+INSERT INTO t (id) VALUES (3);
+COMMIT;
+SELECT * FROM t ORDER BY id;
+
+BEGIN;
+DROP TABLE t;
+CREATE TABLE t (other text);
+SELECT * FROM t;
+ROLLBACK;
+SELECT count(*) FROM t;
+
+BEGIN;
+DELETE FROM t;
+SELECT nothing;
+COMMIT;
+SELECT count(*) FROM t;
+
+-- Statements sent together are one transaction.
+INSERT INTO t VALUES (4) \; INSERT INTO t VALUES (NULL);
+INSERT INTO t VALUES (5) \; COMMIT \; INSERT INTO t VALUES (6) \; SELECT 1 / 0;
+SELECT id FROM t ORDER BY id;
+
+COMMIT;
+SAVEPOINT outside;
+BEGIN READ ONLY;
+BEGIN;
+SHOW transaction_read_only;
+INSERT INTO t VALUES (7);
+ROLLBACK;
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+SHOW TRANSACTION ISOLATION LEVEL;
+SET LOCAL statement_timeout = 5000;
+SET application_name = 'kept';
+SHOW statement_timeout;
+ROLLBACK TO unknown;
+ROLLBACK;
+SHOW TRANSACTION ISOLATION LEVEL;
+SHOW application_name;
+BEGIN;
+SET LOCAL statement_timeout = 5000;
+SET application_name = 'kept';
+COMMIT;
+SELECT current_setting('statement_timeout'), current_setting('application_name');
+SELECT set_config('application_name', 'other', false);
+SHOW application_name;
+RESET ALL;
+SHOW application_name;
+SET no_such_setting = 1;
+SET statement_timeout = 'soon';
+SET server_version = '1';
+SET TIME ZONE 'america/new_york';
+SHOW timezone;
+SELECT timestamptz '2026-01-01 00:00+00';
+SET TIME ZONE -3;
+SELECT timestamptz '2026-01-01 00:00+00';
+SET TIME ZONE 'UTC';
+
+DECLARE outside CURSOR FOR SELECT 1;
+BEGIN;
+DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id;
+INSERT INTO t VALUES (8);
+FETCH 2 FROM c;
+MOVE 1 IN c;
+FETCH ALL FROM c;
+FETCH c;
+CLOSE c;
+FETCH c;
+ROLLBACK;
