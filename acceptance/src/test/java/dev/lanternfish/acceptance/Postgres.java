@@ -1,4 +1,5 @@
 package dev.lanternfish.acceptance;
+import java.util.Map;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
@@ -75,6 +76,11 @@ public final class Postgres implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** The variables with which a client program connects. */
+  public Map<String, String> clientEnvironment() {
+    return Map.of("PGHOST", "127.0.0.1", "PGPORT", String.valueOf(port), "PGUSER", USER, "PGPASSWORD", password, "PGDATABASE", "postgres");
   }
 
   public Connection connect() throws SQLException {

@@ -1,36 +1,41 @@
 package dev.lanternfish.engine.query;
-
-import com.google.common.collect.AbstractIterator;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.engine.ddl.RelationCommands;
-import dev.lanternfish.engine.ddl.TableAlterations;
-import dev.lanternfish.pgwire.Client;
-import dev.lanternfish.pgwire.Format;
-import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.pgwire.BinaryCopy;
 import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.sql.statement.UtilityStatement;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.Table;
-import dev.lanternfish.tables.TableColumn;
+import java.io.BufferedInputStream;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.CopyWriter;
-import io.trino.spi.Page;
+import dev.lanternfish.pgwire.Format;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import dev.lanternfish.store.ObjectStore;
+import java.util.Optional;
+import java.io.OutputStream;
+import io.trino.spi.Page;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.engine.ddl.TableAlterations;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.sql.statement.UtilityStatement;
 
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 /** COPY, from and to the client or a file on the server. */
 public final class Copies {
   private static final String INPUT = "COPY input";
+
+  /** Writes a query's rows, and returns their count. */
+  private interface Encoding {
+    long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException;
+  }
 
   private final Scope scope;
   private final Client client;
@@ -44,14 +49,15 @@ public final class Copies {
   public String from(UtilityStatement.CopyFrom copy) {
     Table table = scope.transaction().table(scope.names().require(copy.table(), Privilege.INSERT));
     List<Column> columns = columns(table, copy.columns());
-    CopyFormat format = format(copy.options());
+    Optional<CopyFormat> text = textFormat(copy.options());
     BoundStatement.Append load =
         new Queries(scope)
             .binder()
             .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns));
-    try (InputStream input = open(copy.path(), columns.size());
-        PageSource reader = format.reader(input, columns)) {
-      long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages(reader)));
+    try (InputStream input = open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        PageSource reader = text.map(format -> format.reader(input, columns)).orElse(null)) {
+      Iterator<Page> pages = reader == null ? BinaryCopy.read(columns, input) : rows(reader).iterator();
+      long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages));
       // An end-of-data marker may come before the end of the stream, which can still be a failure.
       input.transferTo(OutputStream.nullOutputStream());
       return tag(rows);
@@ -62,7 +68,8 @@ public final class Copies {
 
   /** Returns the command's tag. */
   public String to(UtilityStatement.CopyTo copy) {
-    CopyFormat format = format(copy.options());
+    Optional<CopyFormat> text = textFormat(copy.options());
+    Encoding encoding = text.map(Copies::lines).orElse(BinaryCopy::write);
     if (copy.path() != null) {
       scope.principal().requireAdministrator("write server-side files");
     }
@@ -70,13 +77,13 @@ public final class Copies {
     try {
       if (copy.path() == null) {
         // Left open on a failure, so that the client does not take part of the rows for all.
-        OutputStream out = client.copyOut(rows.columns().size(), Format.TEXT);
-        long count = write(rows, format, out);
+        OutputStream out = client.copyOut(rows.columns().size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
         out.close();
         return tag(count);
       }
       try (ObjectStore.Upload out = scope.services().storage().writeFile(copy.path())) {
-        long count = write(rows, format, out);
+        long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
         out.finish();
         return tag(count);
       }
@@ -85,38 +92,36 @@ public final class Copies {
     }
   }
 
-  private InputStream open(@Nullable String path, int columns) {
+  private InputStream open(@Nullable String path, int columns, Format format) {
     if (path == null) {
-      return client.copyIn(columns, Format.TEXT);
+      return client.copyIn(columns, format);
     }
     scope.principal().requireAdministrator("read server-side files");
-    return scope.services().storage().readFile(path);
+    return new BufferedInputStream(scope.services().storage().readFile(path));
   }
 
-  private static long write(Result.Rows rows, CopyFormat format, OutputStream out)
-      throws IOException {
-    CopyWriter writer = format.writer(rows.columns());
-    Optional<byte[]> header = writer.header();
-    if (header.isPresent()) {
-      out.write(header.get());
-    }
-    long count = 0;
-    for (Page page = rows.stream().next(); page != null; page = rows.stream().next()) {
-      for (int position = 0; position < page.getPositionCount(); position++) {
-        out.write(writer.line(page, position));
+  private static Encoding lines(CopyFormat format) {
+    return (columns, pages, out) -> {
+      CopyWriter writer = format.writer(columns);
+      Optional<byte[]> header = writer.header();
+      if (header.isPresent()) {
+        out.write(header.get());
       }
-      count += page.getPositionCount();
-    }
-    return count;
+      long count = 0;
+      while (pages.hasNext()) {
+        Page page = pages.next();
+        for (int position = 0; position < page.getPositionCount(); position++, count++) {
+          out.write(writer.line(page, position));
+        }
+      }
+      return count;
+    };
   }
 
-  private static Iterator<Page> pages(PageSource reader) {
-    return new AbstractIterator<>() {
-      @Override
-      protected @Nullable Page computeNext() {
-        var next = reader.next();
-        return next == null ? endOfData() : next.getPage();
-      }
+  private static RowStream rows(PageSource reader) {
+    return () -> {
+      var next = reader.next();
+      return next == null ? null : next.getPage();
     };
   }
 
@@ -128,8 +133,15 @@ public final class Copies {
     return names.stream().map(name -> TableAlterations.column(table, name).column()).toList();
   }
 
-  private CopyFormat format(Map<String, String> options) {
-    return CopyFormat.of(options, scope.caller().settings().timeZone());
+  /** Empty for the binary format, which has no options. */
+  private Optional<CopyFormat> textFormat(Map<String, String> options) {
+    if (!"binary".equalsIgnoreCase(options.get("format"))) {
+      return Optional.of(CopyFormat.of(options, scope.caller().settings().timeZone()));
+    }
+    if (options.size() > 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's binary format takes no other option");
+    }
+    return Optional.empty();
   }
 
   private String tag(long rows) {

@@ -1,4 +1,7 @@
 package dev.lanternfish.engine.query;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 import io.trino.spi.Page;
 import org.jspecify.annotations.Nullable;
@@ -19,5 +22,9 @@ public interface RowStream {
       rows += page.getPositionCount();
     }
     return rows;
+  }
+
+  default Iterator<Page> iterator() {
+    return Stream.generate(this::next).takeWhile(Objects::nonNull).iterator();
   }
 }

@@ -54,7 +54,8 @@ final class SessionCommands {
         yield new Result.Command("RESET");
       }
       case SessionStatement.Show show -> show(show);
-      case SessionStatement.DiscardAll _ -> discardAll(scope);
+      case SessionStatement.Unlisten _ -> new Result.Command("UNLISTEN");
+ case SessionStatement.DiscardAll _ -> discardAll(scope);
       case SessionStatement.Deallocate deallocate -> {
         session.statements().close(deallocate.name());
         yield new Result.Command(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");

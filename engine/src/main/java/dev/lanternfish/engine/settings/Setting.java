@@ -47,6 +47,7 @@ public enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on", null),
   LC_COLLATE("lc_collate", "C", null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
+  DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "iceberg", null),
   MAX_INDEX_KEYS("max_index_keys", "32", null),
   IN_HOT_STANDBY("in_hot_standby", "off", null),
   IS_SUPERUSER("is_superuser", "off", null),

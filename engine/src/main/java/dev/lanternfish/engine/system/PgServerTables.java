@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.system;
+import dev.lanternfish.engine.settings.Settings;
 import java.util.Arrays;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
@@ -86,7 +87,7 @@ final class PgServerTables {
   }
 
   private static BuiltInTable<String> accessMethods() {
-    return single("pg_am", Oids.ACCESS_METHOD, "amname", "iceberg").constant(SqlType.TEXT, "t", "amtype");
+    return single("pg_am", Oids.ACCESS_METHOD, "amname", Settings.DEFAULT.get(Setting.DEFAULT_TABLE_ACCESS_METHOD)).constant(SqlType.TEXT, "t", "amtype");
   }
 
   private static BuiltInTable<String> collations() {

@@ -35,7 +35,10 @@ final class SessionParser {
     if (tokens.accept("discard", "all")) {
       return Optional.of(new SessionStatement.DiscardAll());
     }
-    if (tokens.accept("deallocate")) {
+    if (tokens.accept("unlisten", "*")) {
+ return Optional.of(new SessionStatement.Unlisten());
+ }
+ if (tokens.accept("deallocate")) {
       tokens.accept("prepare");
       return Optional.of(new SessionStatement.Deallocate(nameOrAll()));
     }

@@ -19,6 +19,9 @@ public sealed interface SessionStatement extends Statement {
 
   record DiscardAll() implements SessionStatement {}
 
+  /** Does nothing, since nothing can listen. Connection pools send it. */
+  record Unlisten() implements SessionStatement {}
+
   /** A null name is ALL. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 

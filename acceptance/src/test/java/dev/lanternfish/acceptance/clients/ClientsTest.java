@@ -1,0 +1,149 @@
+package dev.lanternfish.acceptance.clients;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import java.sql.Connection;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import dev.lanternfish.acceptance.Postgres;
+import java.sql.ResultSet;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.sql.SQLException;
+import dev.lanternfish.cli.demo.Sql;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.Test;
+import dev.lanternfish.acceptance.TestCluster;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.DatabaseMetaData;
+import java.sql.Types;
+/** The clients that analysts use, each run for real. */
+class ClientsTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(1000);
+  @AutoClose private static final Postgres postgres = Postgres.start();
+
+  private static Program start(String tool, String... arguments) throws IOException {
+    return Program.start(cluster.dir(), cluster.nodes().clientEnvironment(0), tool, arguments);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transactions.sql", "definitions.sql"})
+  void psqlPrintsWhatItDoesForPostgres(String script) throws Exception {
+    String[] arguments = {"-XaA", "-v", "VERBOSITY=sqlstate", "-f", Program.resource(script)};
+    String expected = Program.start(cluster.dir(), postgres.clientEnvironment(), "psql", arguments).finish(0);
+    assertThat(comparable(start("psql", arguments).finish(0))).containsExactlyElementsOf(comparable(expected));
+  }
+
+  /** Notices are worded and coded in our own way, and the administrators' names differ. */
+  private static List<String> comparable(String output) {
+    return output
+        .lines()
+        .filter(line -> !line.contains("NOTICE:"))
+        .map(line -> line.replace("|reference", "|admin"))
+        .toList();
+  }
+
+  @Test
+  void psqlCopiesAFileAndListsWhatExists() throws Exception {
+    Path file = Files.writeString(cluster.dir().resolve("in.csv"), "id,body\n1,\"two\nlines\"\n2,\n");
+    Path copy = cluster.dir().resolve("out.csv");
+    String output =
+        start(
+                "psql", "-XA", "-v", "ON_ERROR_STOP=1",
+                "-c", "CREATE TABLE copied_in (id int, body text)",
+                "-c", "\\copy copied_in FROM '" + file + "' csv header",
+                "-c", "\\copy (SELECT * FROM copied_in ORDER BY id) TO '" + copy + "' csv header",
+                "-c", "\\dt+", "-c", "\\d+ copied_in", "-c", "\\dn", "-c", "\\du", "-c", "\\l", "-c", "\\di")
+            .finish(0);
+    assertThat(copy).hasSameTextualContentAs(file);
+    assertThat(output).contains("public|copied_in|table|admin|permanent", "body|text", "admin|Superuser", "lanternfish|admin|UTF8");
+  }
+
+  @Test
+  void psqlShowsProgressAndCancelsOnCtrlC() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    try {
+      Program psql = start("psql", "-X", "-c", "SET progress_interval = '200ms'", "-c", "SELECT ai_complete('[tag:ctrl-c]')");
+      await().atMost(30, SECONDS).until(() -> cluster.gateway().stats().tag("ctrl-c").inFlight > 0);
+      await().until(() -> Files.readString(psql.output()).contains("NOTICE:  progress:"));
+      new ProcessBuilder("bash", "-c", "kill -INT " + psql.process().pid()).start().waitFor();
+      assertThat(psql.finish(1)).contains("canceling statement due to user request");
+      await().until(() -> cluster.gateway().stats().tag("ctrl-c").inFlight == 0);
+    } finally {
+      cluster.gateway().configure(Map.of("stalled", false));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"psycopg", "asyncpg", "pandas", "dbt_statements"})
+  void pythonClientsWork(String client) throws Exception {
+    assertThat(start("python", Program.resource("python_clients.py"), client).finish(0)).isEmpty();
+  }
+
+  @Test
+  void jdbcReadsMetadata() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE described (id bigint NOT NULL, price numeric(8, 2), at timestamptz)");
+      sql.run("COMMENT ON TABLE described IS 'A remark'");
+      DatabaseMetaData catalog = sql.connection().getMetaData();
+      assertThat(read(catalog.getTables(null, "public", "descr%", null), "TABLE_NAME", "TABLE_TYPE", "REMARKS"))
+          .containsExactly("described TABLE A remark");
+      assertThat(read(catalog.getColumns(null, null, "described", "%"), "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "IS_NULLABLE"))
+          .containsExactly("id int8 19 NO", "price numeric 8 YES", "at timestamptz 35 YES");
+      assertThat(read(catalog.getSchemas(), "TABLE_SCHEM")).contains("public", "system");
+      assertThat(read(catalog.getCatalogs(), "TABLE_CAT")).containsExactly("lanternfish");
+      assertThat(read(catalog.getTypeInfo(), "TYPE_NAME")).contains("jsonb");
+      assertThat(read(catalog.getImportedKeys(null, "public", "described"), "FK_NAME")).isEmpty();
+      assertThat(read(catalog.getPrimaryKeys(null, "public", "described"), "PK_NAME")).isEmpty();
+      assertThat(read(catalog.getIndexInfo(null, "public", "described", false, true), "INDEX_NAME")).isEmpty();
+      assertThat(sql.connection().getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(sql.connection().getSchema()).isEqualTo("public");
+      assertThat(sql.connection().isValid(10)).isTrue();
+    }
+  }
+
+  @Test
+  void jdbcRunsBatchesAndFetchesInParts() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE batched (id int, vector real[])");
+      sql.connection().setAutoCommit(false);
+      try (var insert = sql.connection().prepareStatement("INSERT INTO batched VALUES (?, ?)");
+          var select = sql.connection().prepareStatement("SELECT * FROM batched WHERE id >= ? ORDER BY id")) {
+        for (int id = 0; id < 8; id++) {
+          insert.setInt(1, id);
+          insert.setObject(2, new float[] {id, 0.5f}, Types.ARRAY);
+          insert.addBatch();
+        }
+        assertThat(insert.executeBatch()).hasSize(8).containsOnly(1);
+        select.setFetchSize(3);
+        for (int from = 0; from < 8; from++) {
+          select.setInt(1, from);
+          assertThat(read(select.executeQuery(), "id")).hasSize(8 - from).endsWith("7");
+        }
+        sql.connection().commit();
+        sql.connection().setAutoCommit(true);
+        sql.run("ALTER TABLE batched ADD COLUMN added text DEFAULT 'x'");
+        assertThat(read(select.executeQuery(), "id", "added")).containsExactly("7 x");
+      }
+    }
+  }
+
+  private static List<String> read(ResultSet result, String... columns) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (result) {
+      while (result.next()) {
+        var row = new StringJoiner(" ");
+        for (String column : columns) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+}
