@@ -1,4 +1,5 @@
 package dev.lanternfish.engine;
+import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.tables.RestCatalog;
 
@@ -64,8 +65,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       ModelCalls calls) {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
-    services =
-        new Services(
+    var limits = new DailyLimits(catalog, coordinators, usage);
+ services = new Services(
             cluster,
             catalog,
             storage,
@@ -74,9 +75,8 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
-            new Activities(coordinators, usage),
-            usage);
-    calls.limitUsers(usage::room);
+            new Activities(coordinators, limits), usage, limits);
+    calls.limitUsers(limits::room);
     jobs = new Jobs(services);
     sessions = new Sessions(services, jobs);
   }
@@ -103,7 +103,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
-    tasks.add(new Periodic("update-limits", LIMIT_INTERVAL, services.usage()::updateRooms));
+    tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
   }

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine;
+import dev.lanternfish.engine.activity.DailyLimits;
 
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
@@ -21,4 +22,4 @@ public record Services(
     ModelCalls calls,
     Coordinators coordinators,
     Activities activities,
-    UsageLedger usage) {}
+    UsageLedger usage, DailyLimits limits) {}

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.List;
-import dev.lanternfish.expr.value.Modifiers;
 import org.jspecify.annotations.Nullable;
 import java.io.OutputStream;
 import io.trino.spi.Page;
@@ -120,7 +119,7 @@ public final class BinaryCopy {
       }
       byte[] bytes = new byte[length];
       in.readFully(bytes);
-      return Modifiers.assign(type, BinaryFormat.decode(type, bytes));
+      return BinaryFormat.decode(type, bytes);
     }
 
     private SqlException malformed(String cause) {

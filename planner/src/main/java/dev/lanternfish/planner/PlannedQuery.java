@@ -30,7 +30,11 @@ public final class PlannedQuery {
     return Math.round(calls.sites().stream().mapToDouble(SiteEstimate::requests).sum());
   }
 
-  public List<String> explain() {
+  public double estimatedCost() {
+ return calls.sites().stream().mapToDouble(SiteEstimate::cost).sum();
+ }
+
+ public List<String> explain() {
     return Stream.concat(text.lines(List.of()).stream(), calls.estimated().stream()).toList();
   }
 

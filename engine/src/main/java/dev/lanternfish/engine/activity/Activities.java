@@ -43,14 +43,14 @@ public final class Activities {
   }
 
   private final Coordinators coordinators;
-  private final UsageLedger usage;
+  private final DailyLimits limits;
   private final Set<Activity> running = ConcurrentHashMap.newKeySet();
   private final Queue<Activity> paid = EvictingQueue.create(HISTORY);
   private final Queue<Activity> free = EvictingQueue.create(HISTORY);
 
-  public Activities(Coordinators coordinators, UsageLedger usage) {
+  public Activities(Coordinators coordinators, DailyLimits limits) {
     this.coordinators = coordinators;
-    this.usage = usage;
+    this.limits = limits;
     coordinators.answer(LIST, this::listLocal);
     coordinators.answer(CANCEL, this::cancelLocal);
     Metrics.gaugeCollectionSize("lanternfish.statements.running", List.of(), running);
@@ -66,7 +66,8 @@ public final class Activities {
     if (!activity.end(error)) {
       return false;
     }
-    if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
+    limits.settle(activity);
+ if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
     synchronized (this) {
@@ -78,7 +79,6 @@ public final class Activities {
     String state = activity.state(false).name().toLowerCase(Locale.ROOT);
     Metrics.counter("lanternfish.statements", "state", state).increment();
     if (activity.callsModels()) {
-      usage.settle(activity);
       LOG.info(
           "Statement {} of {} {}: {}",
           activity.id(),

@@ -1,36 +1,23 @@
 package dev.lanternfish.engine.activity;
-
-import static java.util.Objects.requireNonNullElse;
-
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.RoleEntry;
-import dev.lanternfish.net.Method;
-import dev.lanternfish.store.catalog.Catalog;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.time.LocalDate;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import dev.lanternfish.net.Method;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.time.ZoneOffset;
+import static java.util.Objects.requireNonNullElse;
 
-/** Adds up spending by day, user and model, and holds users to their daily limits. Thread-safe. */
+/** Adds up spending by day, user and model. Thread-safe. */
 public final class UsageLedger {
   private static final int RETENTION_DAYS = 35;
-  private static final Logger LOG = LoggerFactory.getLogger(UsageLedger.class);
   private static final Method<Boolean, Boolean> SAVE =
       new Method<>("usage.save", Boolean.class, Boolean.class, Coordinators.TIMEOUT);
 
@@ -40,7 +27,6 @@ public final class UsageLedger {
   private final Coordinators coordinators;
   private final Map<Activity, Map<String, CallStats>> counted = new HashMap<>();
   private final Map<Account, Map<String, CallStats>> totals = new HashMap<>();
-  private final Map<String, Double> rooms = new ConcurrentHashMap<>();
   private final Set<Account> unsaved = new HashSet<>();
 
   public UsageLedger(Catalog catalog, Coordinators coordinators) {
@@ -54,81 +40,29 @@ public final class UsageLedger {
         });
   }
 
-  /** Starts to count a statement's calls. */
-  public synchronized void follow(Activity activity) {
-    counted.putIfAbsent(activity, Map.of());
-    publishRoom(activity.user());
-  }
-
-  /**
-   * What a user's running statements on this coordinator may spend together. It takes no lock,
-   * since the calls' books ask while holding theirs.
-   */
-  public double room(String user) {
-    return rooms.getOrDefault(user, Double.MAX_VALUE);
-  }
-
-  /** Counts the last of an ended statement's calls. */
-  void settle(Activity activity) {
-    synchronized (this) {
-      count(activity);
-      counted.remove(activity);
-      publishRoom(activity.user());
-    }
-    if (limit(activity.user()).isPresent()) {
-      try {
-        // The user's next statement may come through another coordinator.
-        save();
-      } catch (SqlException e) {
-        LOG.warn("The usage of statement {} will be saved later", activity.id(), e);
-      }
-    }
-  }
-
-  /** What the user may still spend today, if there is a limit. */
-  public Optional<Double> costLeft(String user) {
-    return limit(user).map(limit -> limit - spentToday(user));
-  }
-
-  public static SqlException limitReached(String user) {
-    return new SqlException(
-        SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-        "user \"" + user + "\" has reached their daily_model_cost");
-  }
-
-  /** Takes in what other coordinators have saved, and changes to the limits. */
-  public synchronized void updateRooms() {
-    counted.keySet().stream().map(Activity::user).distinct().toList().forEach(this::publishRoom);
-  }
-
   /** Writes what has changed to the catalog. */
   public void save() {
     Set<Account> saving;
     synchronized (this) {
       counted.keySet().forEach(this::count);
-      totals
-          .keySet()
-          .removeIf(account -> account.day().isBefore(today()) && !unsaved.contains(account));
+      totals.keySet().removeIf(account -> account.day().isBefore(today()) && !unsaved.contains(account));
       saving = Set.copyOf(unsaved);
+      unsaved.clear();
     }
     if (saving.isEmpty()) {
       return;
     }
-    Map<Account, Map<String, CallStats>> written = new ConcurrentHashMap<>();
     Edit edit =
-        draft -> {
-          List<UsageEntry> entries = new ArrayList<>();
-          synchronized (this) {
-            for (Account account : saving) {
-              written.put(account, totals.getOrDefault(account, Map.of()));
-              entries.add(entry(draft, account));
-            }
-          }
-          entries.forEach(entry -> draft.put(UsageEntry.KEYSPACE, entry.key(), entry));
-        };
-    catalog.commit(edit::changeOf);
-    synchronized (this) {
-      unsaved.removeIf(account -> Objects.equals(written.get(account), totals.get(account)));
+        draft ->
+            saving.stream().map(account -> entry(draft, account)).toList()
+                .forEach(entry -> draft.put(UsageEntry.KEYSPACE, entry.key(), entry));
+    try {
+      catalog.commit(edit::changeOf);
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        unsaved.addAll(saving);
+      }
+      throw e;
     }
   }
 
@@ -149,38 +83,31 @@ public final class UsageLedger {
     catalog.commit(expire::changeOf);
   }
 
-  private static LocalDate today() {
-    return LocalDate.now(ZoneOffset.UTC);
+  /** Starts to count a statement's calls. */
+  synchronized void follow(Activity activity) {
+    counted.putIfAbsent(activity, Map.of());
   }
 
-  private Optional<Double> limit(String user) {
-    return new Draft(catalog.cached()).get(Keyspace.ROLES, user).map(RoleEntry::dailyModelCost);
+  /** Counts the last of an ended statement's calls. Returns false if it was not followed. */
+ synchronized boolean settle(Activity activity) { if (!counted.containsKey(activity)) { return false; } count(activity); counted.remove(activity); return true; }
+
+  /** The users who have statements running here, with what those have cost so far. */
+  synchronized Map<String, Double> runningCosts() {
+    Map<String, Double> costs = new HashMap<>();
+    counted.forEach((activity, used) -> costs.merge(activity.user(), UsageEntry.cost(used), Double::sum));
+    return costs;
   }
 
-  private void publishRoom(String user) {
-    Optional<Double> left = costLeft(user);
-    double running =
-        counted.entrySet().stream()
-            .filter(entry -> entry.getKey().user().equals(user))
-            .mapToDouble(entry -> cost(entry.getValue()))
-            .sum();
-    rooms.compute(user, (_, _) -> left.map(cost -> cost + running).orElse(null));
-  }
-
-  private static double cost(Map<String, CallStats> byModel) {
-    return byModel.values().stream().mapToDouble(CallStats::cost).sum();
-  }
-
-  private synchronized double spentToday(String user) {
+  /** The user's entry for today, with this process's part brought up to date. */
+  synchronized UsageEntry current(Draft draft, String user) {
     counted.keySet().stream().filter(activity -> activity.user().equals(user)).forEach(this::count);
-    return cost(entry(new Draft(catalog.cached()), new Account(today(), user)).byModel());
+    return entry(draft, new Account(today(), user));
   }
 
-  /** The stored entry, with this process's part brought up to date. */
-  private UsageEntry entry(Draft draft, Account account) {
+  private synchronized UsageEntry entry(Draft draft, Account account) {
     UsageEntry stored = UsageEntry.read(draft, account.day(), account.user());
     Map<String, CallStats> own = totals.get(account);
-    return own == null ? stored : stored.with(coordinators.self().incarnation(), own);
+    return own == null ? stored : stored.withTotals(coordinators.self().incarnation(), own);
   }
 
   private void count(Activity activity) {
@@ -191,11 +118,13 @@ public final class UsageLedger {
       var account = new Account(today(), activity.user());
       Map<String, CallStats> sum = new TreeMap<>(totals.getOrDefault(account, Map.of()));
       now.forEach(
-          (model, used) ->
-              sum.merge(
-                  model, used.minus(before.getOrDefault(model, CallStats.ZERO)), CallStats::plus));
+          (model, used) -> sum.merge(model, used.minus(before.getOrDefault(model, CallStats.ZERO)), CallStats::plus));
       totals.put(account, sum);
       unsaved.add(account);
     }
+  }
+
+  private static LocalDate today() {
+    return LocalDate.now(ZoneOffset.UTC);
   }
 }

@@ -107,7 +107,7 @@ public final class Queries {
   private RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     Activity activity = scope.activity();
     if (!plan.plan().callSites().isEmpty()) {
-      startSpending();
+      scope.services().limits().admit(activity, plan.estimatedCost());
     }
     Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =
@@ -149,10 +149,4 @@ public final class Queries {
     return Maps.toMap(columns.keySet(), name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
   }
 
-  private void startSpending() {
-    if (scope.services().usage().costLeft(scope.user()).orElse(1.0) <= 0) {
-      throw UsageLedger.limitReached(scope.user());
-    }
-    scope.services().usage().follow(scope.activity());
-  }
 }

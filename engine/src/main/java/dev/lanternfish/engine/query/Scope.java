@@ -95,7 +95,7 @@ public record Scope(
     double cost =
         Math.min(
             budget.cost() - spent.cost(),
-            services.usage().costLeft(user()).orElse(Double.MAX_VALUE));
+            services.limits().costLeft(user()).orElse(Double.MAX_VALUE));
     return new ModelSettings.Budget(
         remaining(budget.calls(), spent.calls()),
         remaining(budget.tokens(), spent.inputTokens() + spent.outputTokens()),

@@ -70,7 +70,7 @@ public record SiteEstimate(
         neededBy != null ? neededBy : other.neededBy);
   }
 
-  double cost() {
+  public double cost() {
     return site.model().cost((long) inputTokens, (long) outputTokens);
   }
 }
