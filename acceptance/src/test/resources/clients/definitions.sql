@@ -26,13 +26,13 @@ SELECT obj_description('orders'::regclass), col_description('sales.orders'::regc
 SELECT 'missing'::regclass;
 SELECT to_regclass('missing'), to_regclass('Sales.Orders');
 \d orders
-\dt
+\dt sales.*
 SELECT column_name, data_type, is_nullable, character_maximum_length, numeric_precision, numeric_scale, udt_name
 FROM information_schema.columns WHERE table_name = 'orders' ORDER BY ordinal_position;
 
 CREATE VIEW coded AS SELECT * FROM orders WHERE code IS NOT NULL;
 CREATE VIEW counted (n) AS SELECT count(*) FROM coded;
-\dv
+\dv sales.*
 \d counted
 ALTER TABLE orders ADD COLUMN state text NOT NULL DEFAULT 'new';
 ALTER TABLE orders ADD COLUMN needed int NOT NULL;

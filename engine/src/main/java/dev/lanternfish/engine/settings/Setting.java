@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.settings;
+import java.time.DateTimeException;
 import java.util.Optional;
 
 import dev.lanternfish.core.SqlException;
@@ -104,7 +105,7 @@ public enum Setting {
   public String parse(String value) {
     try {
       return requireChangeable().apply(value);
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | DateTimeException e) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "invalid value for parameter \"%s\": \"%s\" (%s)"

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.settings;
+import java.time.ZoneOffset;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Zones;
@@ -81,7 +82,11 @@ final class SettingValues {
     return "ISO, MDY";
   }
 
+  /** A bare number counts hours east, where every other offset follows POSIX and counts west. */
   static String timeZone(String value) {
+    if (value.matches("[+-]?\\d{1,2}(\\.\\d+)?")) {
+      return timeZone("UTC" + ZoneOffset.ofTotalSeconds(-60 * (int) Math.round(Double.parseDouble(value) * 60)).getId().replace("Z", ""));
+    }
     String id = Zones.resolve(value).getId();
     return id.equalsIgnoreCase(value) ? id : value;
   }

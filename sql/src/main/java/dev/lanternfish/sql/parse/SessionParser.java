@@ -36,9 +36,9 @@ final class SessionParser {
       return Optional.of(new SessionStatement.DiscardAll());
     }
     if (tokens.accept("unlisten", "*")) {
- return Optional.of(new SessionStatement.Unlisten());
- }
- if (tokens.accept("deallocate")) {
+      return Optional.of(new SessionStatement.Unlisten());
+    }
+    if (tokens.accept("deallocate")) {
       tokens.accept("prepare");
       return Optional.of(new SessionStatement.Deallocate(nameOrAll()));
     }
