@@ -30,7 +30,7 @@ public interface Client {
   /** Sends what is buffered, before the session waits for something slow. */
   void flush();
 
-  /** Starts COPY FROM STDIN. One thread at a time may read the stream. */
+  /** Starts COPY FROM STDIN. One thread at a time may read the stream, and any may close it. */
   InputStream copyIn(int columns, Format format);
 
   /** Starts COPY TO STDOUT. Each write is one row, and closing the stream ends the data. */

@@ -10,6 +10,7 @@ final class CopyInStream extends InputStream {
   private final Inbox inbox;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private boolean done;
+ private volatile boolean closed;
 
   CopyInStream(Inbox inbox) {
     this.inbox = inbox;
@@ -33,9 +34,16 @@ final class CopyInStream extends InputStream {
     return count;
   }
 
+  /** A thread still reading after the statement has failed must not take the client's next query. */
+  @Override
+  public void close() {
+    closed = true;
+    inbox.wake();
+  }
+
   private boolean fill() {
     while (!done && !chunk.hasRemaining()) {
-      Message message = inbox.take();
+      Message message = inbox.take(() -> closed);
       switch (message.type()) {
         case 'd' -> chunk = message.body();
         case 'c' -> done = true;
@@ -44,7 +52,8 @@ final class CopyInStream extends InputStream {
                 SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.string());
         // Clients send Flush and Sync before they know that the statement is a COPY.
         case 'H', 'S' -> {}
-        default ->
+        case 'X' -> throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin was cut off");
+ default ->
             throw new SqlException(
                 SqlState.PROTOCOL_VIOLATION,
                 "unexpected message type '" + message.type() + "' during COPY from stdin");

@@ -1,15 +1,14 @@
 package dev.lanternfish.pgwire;
-
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.core.SqlException;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.nio.ByteBuffer;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Queue;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 
 /**
  * Reads a connection's messages ahead of the session. The socket is thus read while a statement
@@ -19,26 +18,39 @@ final class Inbox implements AutoCloseable {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int READ_AHEAD_BYTES = 4 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 100;
-  private static final Message END = new Message('X', ByteBuffer.allocate(0));
+  private static final Message TERMINATE = new Message('X', ByteBuffer.allocate(0));
 
-  // Bounded by room.
-  private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
-  private final Semaphore room = new Semaphore(READ_AHEAD_BYTES);
-  private final Thread reader;
+  private final Queue<Message> messages = new ArrayDeque<>();
+  private long bytes;
+  private boolean ended;
   private volatile @Nullable SqlException refusal;
 
   Inbox(DataInputStream in, Runnable onGone) {
-    reader = Thread.ofVirtual().name("pgwire-reader").start(() -> readAll(in, onGone));
+    Thread.ofVirtual().name("pgwire-reader").start(() -> readAll(in, onGone));
   }
 
   /** The next message. Once the client is gone, that is a Terminate. */
   Message take() {
-    Message message = Uninterruptibles.takeUninterruptibly(messages);
-    if (message == END) {
-      messages.add(END);
+    return take(() -> false);
+  }
+
+  /** As {@link #take()}, but gives a Terminate once withdrawn. Call {@link #wake} when that is so. */
+  synchronized Message take(BooleanSupplier withdrawn) {
+    awaitUntil(() -> ended || !messages.isEmpty() || withdrawn.getAsBoolean());
+    Message message = withdrawn.getAsBoolean() ? null : messages.poll();
+    if (message == null) {
+      return TERMINATE;
     }
-    room.release(weight(message));
+    bytes -= weight(message);
+    // The reader is let go with room for many messages, not woken for each.
+    if (bytes < READ_AHEAD_BYTES / 2) {
+      notifyAll();
+    }
     return message;
+  }
+
+  synchronized void wake() {
+    notifyAll();
   }
 
   /** Why reading stopped, if the cause was a message that cannot be accepted. */
@@ -47,28 +59,48 @@ final class Inbox implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    reader.interrupt();
+  public synchronized void close() {
+    ended = true;
+    notifyAll();
   }
 
   private void readAll(DataInputStream in, Runnable onGone) {
     try {
-      while (true) {
-        Message message = Message.read(in, MAX_MESSAGE_BYTES);
-        room.acquire(weight(message));
-        messages.add(message);
+      boolean open = true;
+      while (open) {
+        open = add(Message.read(in, MAX_MESSAGE_BYTES));
       }
     } catch (SqlException e) {
       refusal = e;
-    } catch (IOException | InterruptedException _) {
+    } catch (IOException _) {
       // The connection has closed, at one end or the other.
     } finally {
       onGone.run();
-      messages.add(END);
+      close();
+    }
+  }
+
+  /** Returns false if no more messages are wanted. */
+  private synchronized boolean add(Message message) {
+    awaitUntil(() -> ended || bytes < READ_AHEAD_BYTES);
+    messages.add(message);
+    bytes += weight(message);
+    notifyAll();
+    return !ended;
+  }
+
+  private void awaitUntil(BooleanSupplier condition) {
+    try {
+      while (!condition.getAsBoolean()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "interrupted while reading from the client", e);
     }
   }
 
   private static int weight(Message message) {
-    return Math.min(READ_AHEAD_BYTES, message.body().capacity() + MESSAGE_OVERHEAD_BYTES);
+    return message.body().capacity() + MESSAGE_OVERHEAD_BYTES;
   }
 }

@@ -1,4 +1,6 @@
 package dev.lanternfish.engine.activity;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 
 import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.SqlException;
@@ -45,8 +47,8 @@ public final class Activities {
   private final Coordinators coordinators;
   private final DailyLimits limits;
   private final Set<Activity> running = ConcurrentHashMap.newKeySet();
-  private final Queue<Activity> paid = EvictingQueue.create(HISTORY);
-  private final Queue<Activity> free = EvictingQueue.create(HISTORY);
+  private final Queue<QueryInfo> paid = EvictingQueue.create(HISTORY);
+  private final Queue<QueryInfo> free = EvictingQueue.create(HISTORY);
 
   public Activities(Coordinators coordinators, DailyLimits limits) {
     this.coordinators = coordinators;
@@ -70,23 +72,25 @@ public final class Activities {
  if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
-    synchronized (this) {
-      if (!running.remove(activity)) {
-        return true;
-      }
-      (activity.callsModels() ? paid : free).add(activity);
-    }
-    String state = activity.state(false).name().toLowerCase(Locale.ROOT);
-    Metrics.counter("lanternfish.statements", "state", state).increment();
-    if (activity.callsModels()) {
-      LOG.info(
-          "Statement {} of {} {}: {}",
-          activity.id(),
-          activity.user(),
-          error == null ? state : state + " with " + error.state().code(),
-          activity.progress().calls());
+    if (running.contains(activity)) {
+      remember(activity);
     }
     return true;
+  }
+
+  /** Keeps the figures and lets go of the plan, whose constants may be large. */
+  private void remember(Activity activity) {
+    QueryInfo ended = activity.info(coordinators.self().name(), true);
+    synchronized (this) {
+      running.remove(activity);
+      (ended.sites().isEmpty() ? free : paid).add(ended);
+    }
+    String state = ended.state().name().toLowerCase(Locale.ROOT);
+    Metrics.counter("lanternfish.statements", "state", state).increment();
+    if (!ended.sites().isEmpty()) {
+      String code = ended.failure() == null ? "" : " with " + ended.failure().state().code();
+      LOG.info("Statement {} of {} {}{}: {}", ended.id(), ended.user(), state, code, ended.progress().calls());
+    }
   }
 
   /** The statements of all coordinators that the user may see, oldest first. */
@@ -117,29 +121,30 @@ public final class Activities {
     };
   }
 
-  private synchronized List<Activity> local() {
-    return Stream.of(paid, free, running).flatMap(Collection::stream).toList();
-  }
-
   private QueryInfo[] listLocal(boolean withPlans) {
-    return local().stream()
-        .map(activity -> activity.info(coordinators.self().name(), withPlans))
+    List<QueryInfo> ended;
+    List<Activity> live;
+    synchronized (this) {
+      ended = ImmutableList.copyOf(Iterables.concat(paid, free));
+      live = List.copyOf(running);
+    }
+    return Stream.concat(
+            ended.stream().map(query -> withPlans ? query : query.withoutPlan()),
+            live.stream().map(activity -> activity.info(coordinators.self().name(), withPlans)))
         .toArray(QueryInfo[]::new);
   }
 
   private Outcome cancelLocal(Cancel request) {
-    Activity found =
-        local().reversed().stream()
-            .filter(activity -> activity.id().equals(request.id()))
-            .findFirst()
-            .orElse(null);
-    if (found == null) {
-      return Outcome.UNKNOWN;
+    for (Activity activity : running) {
+      if (activity.id().equals(request.id()) && request.by().oversees(activity.user())) {
+        activity.cancel(Activity.cancelledByUser());
+        return Outcome.CANCELLED;
+      }
     }
-    if (!request.by().oversees(found.user())) {
-      return Outcome.DENIED;
-    }
-    found.cancel(Activity.cancelledByUser());
-    return running.contains(found) ? Outcome.CANCELLED : Outcome.ALREADY_ENDED;
+    return Arrays.stream(listLocal(false))
+        .filter(query -> query.id().equals(request.id()))
+        .map(query -> request.by().oversees(query.user()) ? Outcome.ALREADY_ENDED : Outcome.DENIED)
+        .findFirst()
+        .orElse(Outcome.UNKNOWN);
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement from its start to its end: the way to cancel it, and its figures. Thread-safe. */
 public final class Activity {
-  private static final int MAX_SQL_LENGTH = 10_000;
+  private static final int MAX_TEXT_LENGTH = 20_000;
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
 
@@ -59,7 +59,7 @@ public final class Activity {
     this.id = id;
     this.user = user;
     this.job = job;
-    this.sql = Ascii.truncate(sql, MAX_SQL_LENGTH, "...");
+    this.sql = cut(sql);
     this.spentBefore = spentBefore;
   }
 
@@ -174,14 +174,10 @@ public final class Activity {
       return false;
     }
     detach();
-    failure = error == null ? null : Failure.of(error);
-    ended = Instant.now();
+    failure = error == null ? null : Failure.of(error); ended = Instant.now();
     return true;
   }
 
-  public boolean callsModels() {
-    return runs.stream().anyMatch(run -> !run.plan().plan().callSites().isEmpty());
-  }
 
   public Progress progress() {
     double fraction = 0;
@@ -248,10 +244,10 @@ public final class Activity {
         stats == null ? 0 : stats.bufferedBytes(),
         sites(),
         failure,
-        withPlan ? String.join("\n", analyzedPlan()) : null);
+        withPlan ? cut(String.join("\n", analyzedPlan())) : null);
   }
 
-  QueryInfo.State state(boolean queued) {
+  private QueryInfo.State state(boolean queued) {
     if (ended == null && !cancelled.isDone()) {
       return queued ? QueryInfo.State.QUEUED : QueryInfo.State.RUNNING;
     }
@@ -262,5 +258,10 @@ public final class Activity {
     return error.state() == SqlState.QUERY_CANCELED
         ? QueryInfo.State.CANCELLED
         : QueryInfo.State.FAILED;
+  }
+
+  /** Bounds a text that is kept after the statement has ended. */
+  static String cut(String text) {
+    return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
   }
 }

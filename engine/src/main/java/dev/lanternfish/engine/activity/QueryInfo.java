@@ -37,4 +37,8 @@ public record QueryInfo(
 
   /** What one call site has used. */
   public record SiteUsage(int site, String function, String model, CallStats stats) {}
+
+  QueryInfo withoutPlan() {
+    return new QueryInfo(id, coordinator, user, job, sql, state, started, ended, rows, progress, bufferedBytes, sites, failure, null);
+  }
 }
