@@ -19,12 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Estimates the relations of one statement. It asks for each scan's statistics once. */
+/** Estimates the relations of one statement. */
 public final class Estimator {
   private static final double GENERATED_ROWS = 10;
 
+  private record Fetched(List<Integer> positions, TableStatistics statistics) {}
+
   private final StatisticsSource source;
-  private final Map<Scan, TableStatistics> statistics = new HashMap<>();
+  private final Map<Scan, Fetched> statistics = new HashMap<>();
   private final IdentityHashMap<Rel, Estimate> estimates = new IdentityHashMap<>();
 
   public Estimator(StatisticsSource source) {
@@ -77,8 +79,7 @@ public final class Estimator {
 
   /** The rows in the files that a scan has to read, given the condition above it. */
   public Estimate ofScan(Rel.Scan scan, Term condition) {
-    TableStatistics table =
-        statistics.computeIfAbsent(pruningScan(scan, condition), source::statistics);
+    TableStatistics table = statistics(scan, condition);
     Map<Variable, Estimate.Values> columns = new HashMap<>();
     for (int i = 0; i < scan.variables().size(); i++) {
       Variable variable = scan.variables().get(i);
@@ -89,8 +90,7 @@ public final class Estimator {
     return new Estimate(table.rows(), columns);
   }
 
-  /** A scan of just the columns that the condition uses, so that pruning others leaves it equal. */
-  private static Scan pruningScan(Rel.Scan scan, Term condition) {
+  private TableStatistics statistics(Rel.Scan scan, Term condition) {
     Term usable =
         Logic.and(
             Logic.conjuncts(condition).stream()
@@ -100,13 +100,24 @@ public final class Estimator {
                             && !Terms.isVolatile(conjunct)
                             && scan.variables().containsAll(Terms.variables(conjunct)))
                 .toList());
-    List<Variable> used = List.copyOf(Terms.variables(usable));
+    // Rules drop columns from a scan, so the key has only those of the condition.
+    Scan key = over(scan, List.copyOf(Terms.variables(usable)), usable);
+    Fetched known = statistics.get(key);
+    if (known == null || !known.positions.containsAll(scan.positions())) {
+      known =
+          new Fetched(scan.positions(), source.statistics(over(scan, scan.variables(), usable)));
+      statistics.put(key, known);
+    }
+    return known.statistics;
+  }
+
+  private static Scan over(Rel.Scan scan, List<Variable> columns, Term filter) {
     List<Integer> positions =
-        used.stream()
+        columns.stream()
             .map(variable -> scan.positions().get(scan.variables().indexOf(variable)))
             .toList();
     return new Scan(
-        scan.source(), positions, usable.equals(Logic.TRUE) ? null : Terms.toExpr(usable, used));
+        scan.source(), positions, filter.equals(Logic.TRUE) ? null : Terms.toExpr(filter, columns));
   }
 
   private static Estimate.Values values(SqlType type, ColumnStatistics column, double rows) {

@@ -131,6 +131,13 @@ public final class Selectivity {
               () -> others.add(conjunct));
     }
     double ofKeys = 1 / Math.min(combinations(leftKeys), combinations(rightKeys));
+    if (!conjuncts.isEmpty()
+        && conjuncts.stream()
+            .allMatch(conjunct -> Equality.of(conjunct).filter(Equality::nullsEqual).isPresent())) {
+      // This joins a subquery back to the rows that its keys came from, so filters have not thinned
+      // out the matches.
+      return Math.max(ofKeys, 1 / Math.max(Math.max(left.rows(), right.rows()), 1));
+    }
     return others.isEmpty() ? ofKeys : ofKeys * of(Logic.and(others), left.with(right.columns()));
   }
 

@@ -41,11 +41,27 @@ public final class DomainJoin {
             ? lateral.left()
             : Domain.withTiesBroken(lateral.left());
     Rel.Join join = Rels.rejoin(lateral, left, lateral.right(), List.of(lateral.condition()));
-    Bound right = new DomainJoin(new Domain(join)).bind(join.right());
+    DomainJoin rule = new DomainJoin(new Domain(join));
+    if (join.kind() == JoinKind.LEFT
+        && join.condition().equals(Logic.TRUE)
+        && join.right() instanceof Rel.Aggregate aggregate
+        && aggregate.keys().isEmpty()) {
+      // This join can supply the missing groups itself, which saves a second read of the values.
+      EmptyGroups groups = EmptyGroups.of(aggregate);
+      Bound input = rule.bind(aggregate.input());
+      Rel bound = Rels.withInput(Rels.substitute(groups.aggregate(), input.values()), input.rel());
+      return Rels.compute(
+          joinBack(join, rule.groupByValues((Rel.Aggregate) bound, input.values())),
+          groups.counts());
+    }
+    return joinBack(join, rule.bind(join.right()));
+  }
+
+  private static Rel joinBack(Rel.Join join, Bound right) {
     List<Term> conditions = new ArrayList<>();
     right.values().forEach((outer, value) -> conditions.add(Logic.notDistinct(outer, value)));
     conditions.add(join.condition());
-    return Rels.rejoin(join, left, right.rel(), conditions);
+    return Rels.rejoin(join, join.left(), right.rel(), conditions);
   }
 
   private boolean isCorrelated(Rel rel) {
@@ -77,7 +93,10 @@ public final class DomainJoin {
   private Bound keepApart(Rel node, Map<Variable, Variable> values) {
     List<Term> partition = List.copyOf(values.values());
     return switch (node) {
-      case Rel.Aggregate aggregate -> groupByValues(aggregate, values);
+      case Rel.Aggregate aggregate ->
+          aggregate.keys().isEmpty()
+              ? oneRowForEach(aggregate, values)
+              : groupByValues(aggregate, values);
       case Rel.Window window ->
           new Bound(
               new Rel.Window(
@@ -96,15 +115,19 @@ public final class DomainJoin {
     Map<Variable, Variable> grouped = fresh();
     values.forEach(
         (outer, value) -> keys.add(new Assignment(requireNonNull(grouped.get(outer)), value)));
-    Rel.Aggregate byValues = new Rel.Aggregate(aggregate.input(), keys, aggregate.calls());
-    if (!aggregate.keys().isEmpty()) {
-      return new Bound(byValues, grouped);
-    }
-    EmptyGroups groups = EmptyGroups.of(byValues);
+    return new Bound(new Rel.Aggregate(aggregate.input(), keys, aggregate.calls()), grouped);
+  }
+
+  /**
+   * An aggregate without keys has a row for every outer value, even one that leaves it no input.
+   */
+  private Bound oneRowForEach(Rel.Aggregate aggregate, Map<Variable, Variable> values) {
+    EmptyGroups groups = EmptyGroups.of(aggregate);
+    Bound found = groupByValues(groups.aggregate(), values);
     Bound all = domain.read();
     Rel joined =
         new Rel.Join(
-            JoinKind.LEFT, all.rel(), groups.aggregate(), Logic.and(same(all.values(), grouped)));
+            JoinKind.LEFT, all.rel(), found.rel(), Logic.and(same(all.values(), found.values())));
     return new Bound(Rels.compute(joined, groups.counts()), all.values());
   }
 

@@ -107,6 +107,7 @@ public final class Estimator {
     Set<Integer> hashes = new HashSet<>();
     long bytes = 0;
     int values = 0;
+    int lateNewValues = 0;
     try (PageSource pages = parquet.read(file, rowGroups, List.of(column))) {
       for (int rows = 0; rows < SAMPLE_ROWS; ) {
         SourcePage page = pages.next();
@@ -120,12 +121,16 @@ public final class Estimator {
           if (value != null) {
             values++;
             bytes += block.getEstimatedDataSizeForStats(position);
-            hashes.add(value.hashCode());
+            lateNewValues += hashes.add(value.hashCode()) && values > SAMPLE_ROWS / 2 ? 1 : 0;
           }
         }
       }
     }
-    boolean complete = values > 0 && hashes.size() * REPEATS_WHEN_COMPLETE <= values;
+    // A clustered key repeats too, but goes on bringing new values.
+    boolean complete =
+        values > 0
+            && hashes.size() * REPEATS_WHEN_COMPLETE <= values
+            && lateNewValues * REPEATS_WHEN_COMPLETE <= hashes.size();
     return new Sample((double) bytes / values, complete ? hashes.size() : Double.NaN);
   }
 }
