@@ -7,19 +7,16 @@ import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.SqlState;
 import java.io.EOFException;
 import java.io.File;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -27,10 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A store in a directory. An object is written under a temporary name, synced, and then renamed or
@@ -39,8 +33,6 @@ import org.slf4j.LoggerFactory;
  * <p>No FileChannel is used, since an interrupt would close it halfway through a commit.
  */
 public final class DirectoryStore implements ObjectStore {
-  private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
-  private static final String UNFINISHED = ".unfinished-";
 
   private final Path root;
   private final Cache<Path, Boolean> durableDirectories =
@@ -97,7 +89,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
-    try (FileUpload upload = new FileUpload(path(key))) {
+    try (FileUpload upload = upload(key)) {
       upload.write(content, 0, content.length);
       return upload.publish((temporary, target) -> Files.createLink(target, temporary));
     }
@@ -105,13 +97,15 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public List<Listed> list(String prefix) {
-    return walk(prefix).stream().filter(object -> !object.key().contains(UNFINISHED)).toList();
+    return walk(prefix).stream()
+        .filter(object -> !object.key().contains(FileUpload.UNFINISHED))
+        .toList();
   }
 
   @Override
   public void discardUploads(String prefix, Predicate<String> keys) {
     for (Listed object : walk(prefix)) {
-      int suffix = object.key().lastIndexOf(UNFINISHED);
+      int suffix = object.key().lastIndexOf(FileUpload.UNFINISHED);
       if (suffix >= 0 && keys.test(object.key().substring(0, suffix))) {
         delete(object.key());
       }
@@ -180,7 +174,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public Upload create(String key) {
-    return new FileUpload(path(key));
+    return upload(key);
   }
 
   private Path path(String key) {
@@ -199,11 +193,11 @@ public final class DirectoryStore implements ObjectStore {
     return new Listed(key(path), attributes.size(), attributes.lastModifiedTime().toInstant());
   }
 
-  private static Path parent(Path path) {
+  static Path parent(Path path) {
     return requireNonNull(path.getParent());
   }
 
-  private static void sync(Path directory) throws IOException {
+  static void sync(Path directory) throws IOException {
     try (var channel = AsynchronousFileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }
@@ -244,66 +238,13 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
-  private interface Naming {
-    void apply(Path temporary, Path target) throws IOException;
-  }
-
-  private final class FileUpload extends Upload {
-    private final Path target;
-    private final Path temporary;
-    private final FileOutputStream out;
-
-    FileUpload(Path target) {
-      this.target = target;
-      temporary = Path.of(target + UNFINISHED + UUID.randomUUID());
-      try {
-        createDurably(parent(target));
-        out = new FileOutputStream(temporary.toFile());
-      } catch (IOException e) {
-        throw failure("write", target, e);
-      }
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      try {
-        out.write(bytes, offset, length);
-      } catch (IOException e) {
-        throw failure("write", target, e);
-      }
-    }
-
-    @Override
-    public void finish() {
-      publish((from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
-    }
-
-    boolean publish(Naming naming) {
-      boolean named = true;
-      try {
-        out.getFD().sync();
-        naming.apply(temporary, target);
-      } catch (FileAlreadyExistsException e) {
-        named = false;
-      } catch (IOException e) {
-        throw failure("write", target, e);
-      }
-      try {
-        sync(parent(target));
-      } catch (IOException e) {
-        throw StoreException.unclear("could not sync \"" + target + "\": " + e.getMessage(), e);
-      }
-      return named;
-    }
-
-    /** Never throws, since the object may be in place already. */
-    @Override
-    public void close() {
-      try (out) {
-        Files.deleteIfExists(temporary);
-      } catch (IOException e) {
-        LOG.warn("Could not remove {}", temporary, e);
-      }
+  private FileUpload upload(String key) {
+    Path target = path(key);
+    try {
+      createDurably(parent(target));
+      return new FileUpload(target);
+    } catch (IOException e) {
+      throw failure("write", target, e);
     }
   }
 

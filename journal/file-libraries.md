@@ -1,0 +1,53 @@
+# The libraries that read and write files
+
+## Parquet
+
+These are earlier measurements, from a trial before the engine was written: 5 million rows with 500 bytes of text each,
+zstd, one core of a shared 2.3 GHz Xeon, in millions of rows a second. Gaps under 20% are noise.
+
+| library | four narrow columns | with the text | writing | needs Hadoop |
+|---|---|---|---|---|
+| trino-parquet 483 | 19 | 1.28 | 0.22 to 0.26 | no |
+| hardwood 1.0.1 | 13 | 1.06 | has no writer | no |
+| parquet-hadoop 1.18.2 | 9.6 | 1.11 | 0.22 to 0.25 | yes, 52 MB |
+| iceberg-parquet 1.12.0 | 3.8 | 0.70 | not tried | yes |
+| DuckDB 2.0.0, for scale | not tried | 1.62 | 0.24 to 0.25 | |
+
+trino-parquet was the fastest in Java, handles field ids, and yields the blocks that our operators use. It loads columns
+lazily: text that was never asked for cost 6 MB of reads instead of 815 MB. A filter that kept a scattered 2.5% of rows
+saved nothing, so laziness pays only where rows are clustered.
+
+Its writer held 137 MB for each open file at the default row-group size, and a worker may have 1 GB in all. We write
+8 MB row groups, which are also the splits. Their offsets go in the manifest, so planning opens no data file. The trial
+saw NaN as a float column's maximum, so floats get no bounds and are never pruned.
+
+iceberg-core keeps the table metadata, through our own file access. Row groups are pruned by Iceberg's own evaluator,
+given Parquet's statistics as if each were a file. Trino has a second predicate language for that; translating filters
+once leaves one place to be wrong, and `PruningTest` checks it against the expression evaluator.
+
+Iceberg's column sizes are compressed bytes, which say little about tokens. The planner's text widths come from the
+first thousand rows of the largest file instead.
+
+## CSV
+
+FastCSV was chosen without a race against others: it reports whether a field was quoted, which COPY needs to tell NULL
+from an empty string, and on which line a record starts. We assumed that a well-kept parser would not lose data. It can,
+in two ways:
+
+- The end of the input closes an open quote, so the rest of a damaged file becomes one value.
+- If a record's last field is quoted and holds a lone carriage return, the line feed after it is taken for the second
+  half of a CRLF, and **the record vanishes without an error**. A round-trip test on random strings found this in 4.1.0,
+  and 4.2.0 does the same.
+
+`GuardedCsv` closes both gaps from outside the parser.
+
+The first version of `read_csv` made a column text as soon as one value was not a number. We then saved one sample file
+in 80 ways, as spreadsheets and people do. 16 of them gave a different result with no warning, mostly a numeric column
+turned into text by a thousands separator, a total row or a Unicode minus; `max` and `ORDER BY` would then be quietly
+wrong. Now the majority decides the type and the odd value fails with its line, which left 7. In six of those the file
+does say something else (another column, other names or order, dates as serial numbers, `1.0` for `1`, a unit in each
+cell). The seventh is a space after each comma, which is kept, as PostgreSQL keeps it. For COPY that is the only one.
+
+COPY has two duties that collide: give PostgreSQL's rows, and do not misread a file. PostgreSQL reads `01/02/2026` as
+January, loads `,,,` as a row, and ignores the order of a header. In each case we fail and name the way to settle it,
+which breaks neither duty, though a script that relied on PostgreSQL needs that option.

@@ -1,0 +1,77 @@
+package dev.lanternfish.store;
+
+import static dev.lanternfish.store.DirectoryStore.failure;
+import static dev.lanternfish.store.DirectoryStore.parent;
+import static dev.lanternfish.store.DirectoryStore.sync;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A file that is written under a temporary name, and gets its own only once it is synced. */
+final class FileUpload extends ObjectStore.Upload {
+  static final String UNFINISHED = ".unfinished-";
+  private static final Logger LOG = LoggerFactory.getLogger(FileUpload.class);
+
+  interface Naming {
+    void apply(Path temporary, Path target) throws IOException;
+  }
+
+  private final Path target;
+  private final Path temporary;
+  private final FileOutputStream out;
+
+  FileUpload(Path target) throws IOException {
+    this.target = target;
+    temporary = Path.of(target + UNFINISHED + UUID.randomUUID());
+    out = new FileOutputStream(temporary.toFile());
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    try {
+      out.write(bytes, offset, length);
+    } catch (IOException e) {
+      throw failure("write", target, e);
+    }
+  }
+
+  @Override
+  public void finish() {
+    publish((from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  boolean publish(Naming naming) {
+    boolean named = true;
+    try {
+      out.getFD().sync();
+      naming.apply(temporary, target);
+    } catch (FileAlreadyExistsException e) {
+      named = false;
+    } catch (IOException e) {
+      throw failure("write", target, e);
+    }
+    try {
+      sync(parent(target));
+    } catch (IOException e) {
+      throw StoreException.unclear("could not sync \"" + target + "\": " + e.getMessage(), e);
+    }
+    return named;
+  }
+
+  /** Never throws, since the object may be in place already. */
+  @Override
+  public void close() {
+    try (out) {
+      Files.deleteIfExists(temporary);
+    } catch (IOException e) {
+      LOG.warn("Could not remove {}", temporary, e);
+    }
+  }
+}
