@@ -1,5 +1,4 @@
 package dev.lanternfish.acceptance;
-import java.util.Map;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** A throwaway PostgreSQL server on loopback to compare answers with. It compares text by bytes. */
@@ -80,7 +80,17 @@ public final class Postgres implements AutoCloseable {
 
   /** The variables with which a client program connects. */
   public Map<String, String> clientEnvironment() {
-    return Map.of("PGHOST", "127.0.0.1", "PGPORT", String.valueOf(port), "PGUSER", USER, "PGPASSWORD", password, "PGDATABASE", "postgres");
+    return Map.of(
+        "PGHOST",
+        "127.0.0.1",
+        "PGPORT",
+        String.valueOf(port),
+        "PGUSER",
+        USER,
+        "PGPASSWORD",
+        password,
+        "PGDATABASE",
+        "postgres");
   }
 
   public Connection connect() throws SQLException {

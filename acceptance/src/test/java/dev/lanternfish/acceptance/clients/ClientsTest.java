@@ -1,27 +1,29 @@
 package dev.lanternfish.acceptance.clients;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import java.sql.Connection;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.lanternfish.acceptance.Postgres;
-import java.sql.ResultSet;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.sql.SQLException;
-import dev.lanternfish.cli.demo.Sql;
-import java.util.StringJoiner;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.acceptance.TestCluster;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.acceptance.Postgres;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The clients that analysts use, each run for real. */
 class ClientsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(1000);
@@ -35,8 +37,10 @@ class ClientsTest {
   @ValueSource(strings = {"transactions.sql", "definitions.sql"})
   void psqlPrintsWhatItDoesForPostgres(String script) throws Exception {
     String[] arguments = {"-XaA", "-v", "VERBOSITY=sqlstate", "-f", Program.resource(script)};
-    String expected = Program.start(cluster.dir(), postgres.clientEnvironment(), "psql", arguments).finish(0);
-    assertThat(comparable(start("psql", arguments).finish(0))).containsExactlyElementsOf(comparable(expected));
+    String expected =
+        Program.start(cluster.dir(), postgres.clientEnvironment(), "psql", arguments).finish(0);
+    assertThat(comparable(start("psql", arguments).finish(0)))
+        .containsExactlyElementsOf(comparable(expected));
   }
 
   /** Notices are worded and coded in our own way, and the administrators' names differ. */
@@ -50,25 +54,55 @@ class ClientsTest {
 
   @Test
   void psqlCopiesAFileAndListsWhatExists() throws Exception {
-    Path file = Files.writeString(cluster.dir().resolve("in.csv"), "id,body\n1,\"two\nlines\"\n2,\n");
+    Path file =
+        Files.writeString(cluster.dir().resolve("in.csv"), "id,body\n1,\"two\nlines\"\n2,\n");
     Path copy = cluster.dir().resolve("out.csv");
     String output =
         start(
-                "psql", "-XA", "-v", "ON_ERROR_STOP=1",
-                "-c", "CREATE TABLE copied_in (id int, body text)",
-                "-c", "\\copy copied_in FROM '" + file + "' csv header",
-                "-c", "\\copy (SELECT * FROM copied_in ORDER BY id) TO '" + copy + "' csv header",
-                "-c", "\\dt+", "-c", "\\d+ copied_in", "-c", "\\dn", "-c", "\\du", "-c", "\\l", "-c", "\\di")
+                "psql",
+                "-XA",
+                "-v",
+                "ON_ERROR_STOP=1",
+                "-c",
+                "CREATE TABLE copied_in (id int, body text)",
+                "-c",
+                "\\copy copied_in FROM '" + file + "' csv header",
+                "-c",
+                "\\copy (SELECT * FROM copied_in ORDER BY id) TO '" + copy + "' csv header",
+                "-c",
+                "\\dt+",
+                "-c",
+                "\\d+ copied_in",
+                "-c",
+                "\\dn",
+                "-c",
+                "\\du",
+                "-c",
+                "\\l",
+                "-c",
+                "\\di")
             .finish(0);
     assertThat(copy).hasSameTextualContentAs(file);
-    assertThat(output).contains("public|copied_in|table|admin|permanent", "body|text", "admin|Superuser", "lanternfish|admin|UTF8");
+    assertThat(output)
+        .contains(
+            "public|copied_in|table|admin|permanent",
+            "body|text",
+            "admin|Superuser",
+            "lanternfish|admin|UTF8");
   }
 
   @Test
   void psqlShowsProgressAndCancelsOnCtrlC() throws Exception {
     cluster.gateway().configure(Map.of("stalled", true));
     try {
-      Program psql = start("psql", "-X", "-c", "SET progress_interval = '200ms'", "-c", "SELECT ai_complete('[tag:ctrl-c]')");
+      Program psql =
+          start(
+              "psql",
+              "-X",
+              "-c",
+              "SET progress_interval = '200ms'",
+              "-c",
+              "SELECT ai_complete('[tag:ctrl-c]')");
       await().atMost(30, SECONDS).until(() -> cluster.gateway().stats().tag("ctrl-c").inFlight > 0);
       await().until(() -> Files.readString(psql.output()).contains("NOTICE:  progress:"));
       new ProcessBuilder("bash", "-c", "kill -INT " + psql.process().pid()).start().waitFor();
@@ -91,17 +125,30 @@ class ClientsTest {
       sql.run("CREATE TABLE described (id bigint NOT NULL, price numeric(8, 2), at timestamptz)");
       sql.run("COMMENT ON TABLE described IS 'A remark'");
       DatabaseMetaData catalog = sql.connection().getMetaData();
-      assertThat(read(catalog.getTables(null, "public", "descr%", null), "TABLE_NAME", "TABLE_TYPE", "REMARKS"))
+      assertThat(
+              read(
+                  catalog.getTables(null, "public", "descr%", null),
+                  "TABLE_NAME",
+                  "TABLE_TYPE",
+                  "REMARKS"))
           .containsExactly("described TABLE A remark");
-      assertThat(read(catalog.getColumns(null, null, "described", "%"), "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "IS_NULLABLE"))
+      assertThat(
+              read(
+                  catalog.getColumns(null, null, "described", "%"),
+                  "COLUMN_NAME",
+                  "TYPE_NAME",
+                  "COLUMN_SIZE",
+                  "IS_NULLABLE"))
           .containsExactly("id int8 19 NO", "price numeric 8 YES", "at timestamptz 35 YES");
       assertThat(read(catalog.getSchemas(), "TABLE_SCHEM")).contains("public", "system");
       assertThat(read(catalog.getCatalogs(), "TABLE_CAT")).containsExactly("lanternfish");
       assertThat(read(catalog.getTypeInfo(), "TYPE_NAME")).contains("jsonb");
       assertThat(read(catalog.getImportedKeys(null, "public", "described"), "FK_NAME")).isEmpty();
       assertThat(read(catalog.getPrimaryKeys(null, "public", "described"), "PK_NAME")).isEmpty();
-      assertThat(read(catalog.getIndexInfo(null, "public", "described", false, true), "INDEX_NAME")).isEmpty();
-      assertThat(sql.connection().getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      assertThat(read(catalog.getIndexInfo(null, "public", "described", false, true), "INDEX_NAME"))
+          .isEmpty();
+      assertThat(sql.connection().getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
       assertThat(sql.connection().getSchema()).isEqualTo("public");
       assertThat(sql.connection().isValid(10)).isTrue();
     }
@@ -113,7 +160,9 @@ class ClientsTest {
       sql.run("CREATE TABLE batched (id int, vector real[])");
       sql.connection().setAutoCommit(false);
       try (var insert = sql.connection().prepareStatement("INSERT INTO batched VALUES (?, ?)");
-          var select = sql.connection().prepareStatement("SELECT * FROM batched WHERE id >= ? ORDER BY id")) {
+          var select =
+              sql.connection()
+                  .prepareStatement("SELECT * FROM batched WHERE id >= ? ORDER BY id")) {
         for (int id = 0; id < 8; id++) {
           insert.setInt(1, id);
           insert.setObject(2, new float[] {id, 0.5f}, Types.ARRAY);

@@ -1,12 +1,14 @@
 package dev.lanternfish.acceptance.clients;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import java.nio.file.Path;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
-import dev.lanternfish.acceptance.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.acceptance.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 
 /** A client program that is running, with its output and errors in one file. */
 record Program(Process process, Path output) {

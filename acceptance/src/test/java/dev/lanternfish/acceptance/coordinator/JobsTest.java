@@ -1,26 +1,28 @@
 package dev.lanternfish.acceptance.coordinator;
-import dev.lanternfish.fakemodel.Answers;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lanternfish.cluster.Member;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.sql.SQLException;
-import dev.lanternfish.cli.demo.Sql;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.acceptance.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import dev.lanternfish.fakemodel.Traffic;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.Traffic;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 @Timeout(180)
 class JobsTest {
   @AutoClose private static final TestCluster cluster = SqlAssertions.clusterWithNumbers(400);
@@ -55,12 +57,15 @@ class JobsTest {
     String submit = "SUBMIT JOB once AS INSERT INTO receipts " + answers("once", 20);
     first.run(submit);
     second.run(submit);
-    assertThat(second.rows("WAIT FOR JOB once")).containsExactly(List.of("once", "committed", "20"));
+    assertThat(second.rows("WAIT FOR JOB once"))
+        .containsExactly(List.of("once", "committed", "20"));
     first.run(submit);
     assertFails(first, submit + "0", "42710");
     assertFails(first, "CANCEL JOB once", "55000");
     assertAnswered("receipts", "once", 20);
-    assertThat(first.rows("SELECT state, rows, rows_done, error IS NULL FROM system.jobs WHERE name = 'once'"))
+    assertThat(
+            first.rows(
+                "SELECT state, rows, rows_done, error IS NULL FROM system.jobs WHERE name = 'once'"))
         .containsExactly(List.of("committed", "20", "20", "t"));
     first.run("DROP JOB once");
     assertFails(second, "WAIT FOR JOB once", "42704");
@@ -70,7 +75,10 @@ class JobsTest {
   void aMistakeFailsTheSubmit() throws Exception {
     assertFails(first, "SUBMIT JOB wrong AS INSERT INTO numbers SELECT * FROM missing", "42P01");
     assertFails(first, "SUBMIT JOB wrong AS CREATE TABLE numbers AS SELECT 1", "42P07");
-    assertFails(first, "BEGIN; CREATE TABLE staged (id int); SUBMIT JOB wrong AS INSERT INTO staged VALUES (1)", "25001");
+    assertFails(
+        first,
+        "BEGIN; CREATE TABLE staged (id int); SUBMIT JOB wrong AS INSERT INTO staged VALUES (1)",
+        "25001");
     assertThat(second.rows("SELECT name FROM system.jobs WHERE name = 'wrong'")).isEmpty();
   }
 
@@ -78,7 +86,9 @@ class JobsTest {
   void aCancelledJobResumesOnTheTablesAsTheyStood() throws Exception {
     first.run("CREATE TABLE source AS SELECT * FROM numbers WHERE id <= 30");
     cluster.gateway().configure(Map.of("stalled", true));
-    first.run("SUBMIT JOB paused AS CREATE TABLE resumed AS " + answers("paused", 99).replace("numbers", "source"));
+    first.run(
+        "SUBMIT JOB paused AS CREATE TABLE resumed AS "
+            + answers("paused", 99).replace("numbers", "source"));
     await().until(() -> traffic("paused").inFlight > 0);
     assertFails(second, "DROP JOB paused", "55000");
     second.run("CANCEL JOB paused");
@@ -101,7 +111,8 @@ class JobsTest {
     second.run("SET model_hedging = off; RESUME JOB thrifty; WAIT FOR JOB thrifty");
     assertAnswered("paid", "thrifty", 200);
     assertThat(traffic("thrifty").answered).isBetween(200L, 232L);
-    assertThat(second.number("SELECT calls FROM system.jobs WHERE name = 'thrifty'")).isEqualTo(traffic("thrifty").arrivals);
+    assertThat(second.number("SELECT calls FROM system.jobs WHERE name = 'thrifty'"))
+        .isEqualTo(traffic("thrifty").arrivals);
   }
 
   @ParameterizedTest
@@ -113,16 +124,24 @@ class JobsTest {
     first.run("CREATE TABLE " + name + " (id int, answer text)");
     first.run("SUBMIT JOB " + name + " AS INSERT INTO " + name + " " + answers(tag, rows));
     await().until(() -> traffic(tag).answered > 300);
-    long holder = cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().process().orElseThrow().pid();
+    long holder =
+        cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().process().orElseThrow().pid();
     signal(signal, holder);
     try {
-      assertThat(second.rows("WAIT FOR JOB " + name)).containsExactly(List.of(name, "committed", "" + rows));
+      assertThat(second.rows("WAIT FOR JOB " + name))
+          .containsExactly(List.of(name, "committed", "" + rows));
     } finally {
       signal("CONT", holder);
     }
     if (signal.equals("STOP")) {
       // The old holder wakes up still believing that the job is its own.
-      await().atMost(30, SECONDS).until(() -> first.number("SELECT count(*) FROM system.queries WHERE job IS NOT NULL AND ended_at IS NULL") == 0);
+      await()
+          .atMost(30, SECONDS)
+          .until(
+              () ->
+                  first.number(
+                          "SELECT count(*) FROM system.queries WHERE job IS NOT NULL AND ended_at IS NULL")
+                      == 0);
     }
     assertAnswered(name, tag, rows);
     assertThat(traffic(tag).answered).isLessThan(rows * 11L / 10);

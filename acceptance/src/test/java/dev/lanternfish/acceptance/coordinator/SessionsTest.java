@@ -1,27 +1,28 @@
 package dev.lanternfish.acceptance.coordinator;
-import dev.lanternfish.fakemodel.Answers;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import java.sql.DriverManager;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import dev.lanternfish.cli.demo.Sql;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.acceptance.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import dev.lanternfish.fakemodel.Traffic;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.inBackground;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.Traffic;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
-import org.postgresql.core.BaseConnection;
+
 /** Transactions, cancellation and access across two coordinators. */
 @Timeout(120)
 class SessionsTest {
@@ -39,7 +40,8 @@ class SessionsTest {
   }
 
   private static Sql logIn(String user, int coordinator) throws Exception {
-    return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(coordinator), user, "secret"));
+    return new Sql(
+        DriverManager.getConnection(cluster.nodes().jdbcUrl(coordinator), user, "secret"));
   }
 
   private static Traffic traffic(String tag) {
@@ -53,7 +55,8 @@ class SessionsTest {
     second.run("BEGIN; INSERT INTO seen VALUES (2)");
     assertThat(second.number("SELECT sum(id) FROM seen")).isEqualTo(2);
     first.run("COMMIT");
-    assertThat(second.number("SELECT sum(id) + (SELECT count(*) FROM seen_too) FROM seen")).isEqualTo(4);
+    assertThat(second.number("SELECT sum(id) + (SELECT count(*) FROM seen_too) FROM seen"))
+        .isEqualTo(4);
     first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM seen");
     second.run("COMMIT");
     assertThat(first.number("SELECT sum(id) FROM seen")).isEqualTo(1);
@@ -89,14 +92,24 @@ class SessionsTest {
     int processId = first.connection().unwrap(PGConnection.class).getBackendPID();
     switch (route) {
       case "request" -> first.connection().unwrap(PGConnection.class).cancelQuery();
-      case "query-id" -> second.run("CANCEL QUERY '" + second.rows("SELECT query_id" + listed).getFirst().getFirst() + "'");
+      case "query-id" ->
+          second.run(
+              "CANCEL QUERY '"
+                  + second.rows("SELECT query_id" + listed).getFirst().getFirst()
+                  + "'");
       case "backend" -> second.run("SELECT pg_cancel_backend(" + processId + ")");
       case "disconnect" -> first.connection().abort(Runnable::run);
       default -> {}
     }
-    assertThat(write.join()).hasFieldOrPropertyWithValue("SQLState", route.equals("disconnect") ? "08006" : "57014");
+    assertThat(write.join())
+        .hasFieldOrPropertyWithValue("SQLState", route.equals("disconnect") ? "08006" : "57014");
     await().until(() -> traffic(route).inFlight == 0);
-    await().until(() -> second.rows("SELECT state, buffered_bytes" + listed).equals(List.of(List.of("cancelled", "0"))));
+    await()
+        .until(
+            () ->
+                second
+                    .rows("SELECT state, buffered_bytes" + listed)
+                    .equals(List.of(List.of("cancelled", "0"))));
     assertFails(second, "SELECT * FROM cancelled", "42P01");
   }
 
@@ -120,7 +133,8 @@ class SessionsTest {
   void nullsAreCountedByReason() throws Exception {
     first.run("SET model_error_policy = 'null'");
     try (var statement = first.connection().createStatement()) {
-      statement.execute("SELECT ai_summarize(t) FROM unnest(ARRAY['ok', 'POISON', 'POISON 2', 'REFUSEDROW']) AS t");
+      statement.execute(
+          "SELECT ai_summarize(t) FROM unnest(ARRAY['ok', 'POISON', 'POISON 2', 'REFUSEDROW']) AS t");
       assertThat((Throwable) statement.getWarnings())
           .hasMessage("3 model calls failed and gave NULL: 2 input too long, 1 refused");
     }
@@ -129,14 +143,18 @@ class SessionsTest {
   @Test
   void aBadDefinitionNamesItsCauseAndChangesNothing() throws Exception {
     String url = "url = '" + cluster.gateway().url() + "'";
-    assertFails(first, "CREATE GATEWAY g WITH (requests_per_second = 5)", "22023").hasMessageContaining("\"url\"");
-    assertFails(first, "CREATE GATEWAY g WITH (" + url + ", rate = 5)", "22023").hasMessageContaining("\"rate\"");
+    assertFails(first, "CREATE GATEWAY g WITH (requests_per_second = 5)", "22023")
+        .hasMessageContaining("\"url\"");
+    assertFails(first, "CREATE GATEWAY g WITH (" + url + ", rate = 5)", "22023")
+        .hasMessageContaining("\"rate\"");
     assertFails(first, "ALTER GATEWAY main SET (requests_per_second = -1)", "22023");
-    assertFails(first, "ALTER GATEWAY main SET (api_key_env = 'sk-123')", "22023").hasMessageNotContaining("sk-123");
+    assertFails(first, "ALTER GATEWAY main SET (api_key_env = 'sk-123')", "22023")
+        .hasMessageNotContaining("sk-123");
     assertFails(first, "CREATE MODEL m WITH (gateway = 'g')", "42704");
     assertFails(first, "CREATE MODEL m WITH (gateway = 'main', kind = 'image')", "22023");
     assertFails(first, "DROP GATEWAY main", "2BP01");
-    assertThat(second.rows("SELECT name, requests_per_second FROM system.gateways")).containsExactly(List.of("main", "1000"));
+    assertThat(second.rows("SELECT name, requests_per_second FROM system.gateways"))
+        .containsExactly(List.of("main", "1000"));
     assertThat(second.number("SELECT count(*) FROM system.models")).isEqualTo(2);
   }
 
@@ -153,7 +171,8 @@ class SessionsTest {
   @Test
   void aUserMayDoOnlyWhatWasGranted() throws Exception {
     first.run("CREATE USER ana PASSWORD 'secret'; CREATE ROLE analysts; GRANT analysts TO ana");
-    first.run("CREATE VIEW few_numbers AS SELECT * FROM numbers WHERE id <= 3; GRANT SELECT ON few_numbers TO analysts");
+    first.run(
+        "CREATE VIEW few_numbers AS SELECT * FROM numbers WHERE id <= 3; GRANT SELECT ON few_numbers TO analysts");
     try (Sql ana = logIn("ana", 1)) {
       assertThat(ana.number("SELECT count(*) FROM few_numbers")).isEqualTo(3);
       for (String refused :
@@ -173,11 +192,17 @@ class SessionsTest {
               "ALTER USER ana RESET daily_model_cost")) {
         assertFails(ana, refused, "42501");
       }
-      assertThat(ana.rows("SELECT DISTINCT user_name FROM system.queries")).containsExactly(List.of("ana"));
-      String othersQuery = first.rows("SELECT query_id FROM system.queries WHERE user_name = 'admin'").getFirst().getFirst();
+      assertThat(ana.rows("SELECT DISTINCT user_name FROM system.queries"))
+          .containsExactly(List.of("ana"));
+      String othersQuery =
+          first
+              .rows("SELECT query_id FROM system.queries WHERE user_name = 'admin'")
+              .getFirst()
+              .getFirst();
       assertFails(ana, "CANCEL QUERY '" + othersQuery + "'", "42501");
       first.run("GRANT USAGE ON MODEL small TO ana; REVOKE analysts FROM ana");
-      assertThat(ana.rows("SELECT ai_complete('x')")).containsExactly(List.of(Answers.to("x").text()));
+      assertThat(ana.rows("SELECT ai_complete('x')"))
+          .containsExactly(List.of(Answers.to("x").text()));
       assertFails(ana, "SELECT * FROM few_numbers", "42501");
       ana.run("ALTER USER ana PASSWORD 'other'");
     }
@@ -189,19 +214,24 @@ class SessionsTest {
   @Test
   void aDailyLimitHoldsForStatementsSideBySideOnAnyCoordinator() throws Exception {
     double limit = 0.005;
-    first.run("CREATE USER bo PASSWORD 'secret'; GRANT SELECT ON numbers TO bo; GRANT USAGE ON MODEL small TO bo");
+    first.run(
+        "CREATE USER bo PASSWORD 'secret'; GRANT SELECT ON numbers TO bo; GRANT USAGE ON MODEL small TO bo");
     first.run("ALTER USER bo SET daily_model_cost = " + limit);
     double before = cluster.gateway().stats().bill;
     try (Sql one = logIn("bo", 0);
         Sql two = logIn("bo", 0);
         Sql three = logIn("bo", 1)) {
       var all =
-          List.of(inBackground(one, answers("bo-1", 20_000)), inBackground(two, answers("bo-2", 20_000)), inBackground(three, answers("bo-3", 20_000)));
+          List.of(
+              inBackground(one, answers("bo-1", 20_000)),
+              inBackground(two, answers("bo-2", 20_000)),
+              inBackground(three, answers("bo-3", 20_000)));
       all.forEach(each -> assertThat(each.join()).hasFieldOrPropertyWithValue("SQLState", "53400"));
       assertFails(three, answers("bo-4", 20_000), "53400");
       double billed = cluster.gateway().stats().bill - before;
       assertThat(billed).isBetween(limit / 2, limit);
-      assertThat(three.number("SELECT cost FROM system.usage WHERE model = 'small'")).isBetween(billed * 0.9, limit);
+      assertThat(three.number("SELECT cost FROM system.usage WHERE model = 'small'"))
+          .isBetween(billed * 0.9, limit);
     }
   }
 

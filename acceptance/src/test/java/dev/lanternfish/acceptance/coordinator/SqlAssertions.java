@@ -1,29 +1,36 @@
 package dev.lanternfish.acceptance.coordinator;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.sql.SQLException;
-import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.acceptance.TestCluster;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.AbstractThrowableAssert;
+
 /** Short ways to run statements that fail, or that take a while. */
 final class SqlAssertions {
   private SqlAssertions() {}
 
-  static AbstractThrowableAssert<?, ? extends Throwable> assertFails(Sql sql, String statement, String state) {
-    return assertThatThrownBy(() -> sql.run(statement)).as(statement).hasFieldOrPropertyWithValue("SQLState", state);
+  static AbstractThrowableAssert<?, ? extends Throwable> assertFails(
+      Sql sql, String statement, String state) {
+    return assertThatThrownBy(() -> sql.run(statement))
+        .as(statement)
+        .hasFieldOrPropertyWithValue("SQLState", state);
   }
 
   /** Completes with the statement's failure, or with null. */
   static CompletableFuture<Throwable> inBackground(Sql sql, String statement) {
-    return CompletableFuture.supplyAsync(() -> catchThrowable(() -> sql.run(statement)), Thread.ofVirtual()::start);
+    return CompletableFuture.supplyAsync(
+        () -> catchThrowable(() -> sql.run(statement)), Thread.ofVirtual()::start);
   }
 
   /** A query of distinct answers, whose requests the gateway counts under the tag. */
   static String answers(String tag, int rows) {
-    return "SELECT id, ai_summarize('[tag:%s] ' || id) AS answer FROM numbers WHERE id <= %d".formatted(tag, rows);
+    return "SELECT id, ai_summarize('[tag:%s] ' || id) AS answer FROM numbers WHERE id <= %d"
+        .formatted(tag, rows);
   }
 
   /** A cluster with models, and with the table that {@link #answers} reads. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.dialect;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.Resources;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Lanternfish against a real PostgreSQL: column names, types, rows, row counts and SQLSTATEs. The
@@ -58,6 +59,16 @@ class DialectTest {
   void writtenQueriesAgree(String file) throws Exception {
     try (SideBySide both = connect("public")) {
       statements(file).forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "strings", "times", "json", "aggregates"})
+  void functionsAgree(String family) throws Exception {
+    try (SideBySide both = connect(family)) {
+      statements("functions/tables").forEach(both::setUp);
+      statements("functions/" + family).forEach(sql -> both.compare(sql, Scales.COMPARED));
       both.assertNoDifference();
     }
   }

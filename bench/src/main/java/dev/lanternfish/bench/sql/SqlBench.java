@@ -59,8 +59,13 @@ public final class SqlBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     try (ScratchCluster scratch = new ScratchCluster()) {
       Path dir = keep == null ? scratch.dir() : Files.createDirectories(keep.toAbsolutePath());
-      LocalCluster cluster = scratch.cluster();
-      cluster.up(ClusterShape.onFreePorts(dir, workers, 1).withWorkerMemory(workerMemory));
+      LocalCluster cluster = new LocalCluster(dir);
+      cluster.up(
+          cluster
+              .shape()
+              .orElse(ClusterShape.onFreePorts(dir, workers, 1))
+              .withWorkers(workers)
+              .withWorkerMemory(workerMemory));
       try (Engines engines = new Engines(cluster, dir)) {
         if (tickets > 0) {
           runTickets(engines);
@@ -68,6 +73,8 @@ public final class SqlBench implements Callable<Integer> {
         if (scale > 0) {
           runTpch(engines);
         }
+      } finally {
+        cluster.kill();
       }
     }
     return 0;

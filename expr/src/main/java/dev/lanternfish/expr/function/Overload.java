@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * One declaration of a function, such as {@code lpad(text, int4, text?) text}.
  *
  * <p>A parameter that ends in {@code ?} may be left out, and one that ends in {@code ...} repeats.
- * {@code any} takes each type as it is, and {@code scalar} each type but an array. {@code T} and
- * {@code T[]} stand for the common type of their arguments; {@code O} is a {@code T} that has an
- * order. Named results read {@code key:text,value:json}.
+ * {@code any} takes each type as it is, {@code typed} each but a bare literal, and {@code scalar}
+ * each type but an array. {@code T} and {@code T[]} stand for the common type of their arguments;
+ * {@code O} is a {@code T} that has an order. Named results read {@code key:text,value:json}.
  */
 public final class Overload {
   private static final Pattern DECLARATION = Pattern.compile("(.+)\\((.*)\\) (\\S+)");

@@ -1,5 +1,7 @@
 package dev.lanternfish.expr.function;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.TypeNames;
@@ -14,6 +16,7 @@ sealed interface Parameter {
 
   enum Generic implements Parameter {
     ANY,
+    TYPED,
     SCALAR,
     ELEMENT,
     ORDERED_ELEMENT,
@@ -23,6 +26,7 @@ sealed interface Parameter {
   static Parameter parse(String word) {
     return switch (word) {
       case "any" -> Generic.ANY;
+      case "typed" -> Generic.TYPED;
       case "scalar" -> Generic.SCALAR;
       case "T" -> Generic.ELEMENT;
       case "O" -> Generic.ORDERED_ELEMENT;
@@ -45,6 +49,14 @@ sealed interface Parameter {
     return switch (this) {
       case Fixed fixed -> fixed.type();
       case Generic.ANY -> known;
+      case Generic.TYPED -> {
+        if (argument.kind() == Kind.UNKNOWN) {
+          throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "could not determine polymorphic type because input has type unknown");
+        }
+        yield argument;
+      }
       case Generic.SCALAR -> argument.kind() == Kind.ARRAY ? null : known;
       case Generic.ELEMENT -> element;
       case Generic.ORDERED_ELEMENT -> Ordering.isOrderable(element) ? element : null;

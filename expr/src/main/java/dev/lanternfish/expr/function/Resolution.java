@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -45,11 +46,7 @@ final class Resolution {
                 argument.unbounded().equals(parameter)
                     || (Category.isPreferred(parameter)
                         && Category.of(parameter) == Category.of(argument)));
-    for (int i = 0; i < arguments.size(); i++) {
-      if (arguments.get(i).kind() == Kind.UNKNOWN) {
-        candidates = forUnknown(candidates, i);
-      }
-    }
+    candidates = forUnknowns(candidates);
     candidates = assumingUnknownsMatch(candidates, Casts::isImplicit);
     if (candidates.size() > 1) {
       throw failure(SqlState.AMBIGUOUS_FUNCTION, "is not unique");
@@ -71,17 +68,29 @@ final class Resolution {
     return keep(candidates, overload -> score.applyAsLong(overload) == most);
   }
 
-  /** A literal is taken for a string if it can be, and else for the one category on offer. */
-  private static List<Overload> forUnknown(List<Overload> candidates, int index) {
-    Function<Overload, SqlType> type =
-        overload ->
-            overload.parameter(index) instanceof Parameter.Fixed fixed
-                ? fixed.type()
-                : SqlType.UNKNOWN;
-    List<Overload> kept =
-        keep(candidates, overload -> Category.of(type.apply(overload)) == Category.STRING);
-    boolean oneCategory = kept.stream().map(type).map(Category::of).distinct().count() == 1;
-    return oneCategory ? keep(kept, overload -> Category.isPreferred(type.apply(overload))) : kept;
+  /**
+   * A literal is taken for a string if it can be, and else for the one category on offer. This
+   * counts only if it settles every literal.
+   */
+  private List<Overload> forUnknowns(List<Overload> candidates) {
+    List<Overload> kept = new ArrayList<>(candidates);
+    for (int index :
+        IntStream.range(0, arguments.size())
+            .filter(i -> arguments.get(i).kind() == Kind.UNKNOWN)
+            .toArray()) {
+      Function<Overload, SqlType> type =
+          overload ->
+              overload.parameter(index) instanceof Parameter.Fixed fixed
+                  ? fixed.type()
+                  : SqlType.UNKNOWN;
+      List<Overload> fitting =
+          keep(candidates, overload -> Category.of(type.apply(overload)) == Category.STRING);
+      if (fitting.stream().map(type).map(Category::of).distinct().count() > 1) {
+        return candidates;
+      }
+      kept.retainAll(keep(fitting, overload -> Category.isPreferred(type.apply(overload))));
+    }
+    return kept.isEmpty() ? candidates : kept;
   }
 
   /** If the known arguments have one type, keeps the candidates that take it in every position. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.base.Splitter;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Signature;
@@ -25,15 +26,16 @@ public final class AggregateSignatures {
         "sum(interval) interval",
         "avg(float4) float8",
         "avg(interval) interval",
-        "min(O) O",
-        "max(O) O",
+        "min(T[]) T[]",
+        "max(T[]) T[]",
         "bool_and(bool) bool",
         "bool_or(bool) bool",
         "every(bool) bool",
         "array_agg(T) T[]",
+        "array_agg(T[]) T[]",
         "string_agg(text, text) text",
-        "json_agg(any) json",
-        "jsonb_agg(any) jsonb",
+        "json_agg(typed) json",
+        "jsonb_agg(typed) jsonb",
         "json_object_agg(any, any) json",
         "jsonb_object_agg(any, any) jsonb",
         "regr_count(float8, float8) int8");
@@ -42,6 +44,13 @@ public final class AggregateSignatures {
       library.declare(FunctionKind.AGGREGATE, name + "(numeric) numeric", name + "(float8) float8");
       Arithmetic.INTEGER_TYPES.forEach(
           type -> library.declare(FunctionKind.AGGREGATE, name + "(" + type + ") numeric"));
+    }
+    for (String type :
+        Splitter.on(' ')
+            .split(
+                "int2 int4 int8 oid float4 float8 numeric text bpchar date time timestamp timestamptz interval")) {
+      library.declare(
+          FunctionKind.AGGREGATE, "min(T) T".replace("T", type), "max(T) T".replace("T", type));
     }
     for (String name : List.of("bit_and", "bit_or", "bit_xor")) {
       Arithmetic.INTEGER_TYPES.forEach(

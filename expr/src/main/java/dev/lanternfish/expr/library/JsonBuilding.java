@@ -26,7 +26,7 @@ final class JsonBuilding {
 
   static void declare(Library library) {
     for (String type : List.of("json", "jsonb")) {
-      add(library, type, "to_J(any)", row -> toJson(row, 0));
+      add(library, type, "to_J(typed)", row -> toJson(row, 0));
       add(
               library,
               type,

@@ -36,7 +36,7 @@ final class MathFunctions {
     library.alias("pow", "power");
     library.alias("^", "power");
     library.alias("@", "abs");
-    library.alias("|/", "sqrt");
+
     library.alias("||/", "cbrt");
   }
 
@@ -174,15 +174,8 @@ final class MathFunctions {
     addFloat(library, "ln", x -> Math.log(Transcendentals.checkLogarithm(x)));
     addFloat(library, "log10", x -> Math.log10(Transcendentals.checkLogarithm(x)));
     library.alias("log", "log10");
-    addFloat(
-        library,
-        "sqrt",
-        x -> {
-          if (x < 0) {
-            throw Transcendentals.negativeRoot();
-          }
-          return Math.sqrt(x);
-        });
+    addFloat(library, "sqrt", MathFunctions::sqrt);
+    addFloat(library, "|/", MathFunctions::sqrt);
     library
         .add("atan2(float8, float8) float8", row -> Math.atan2(row.real(0), row.real(1)))
         .neverFails();
@@ -196,6 +189,13 @@ final class MathFunctions {
         "width_bucket(float8, float8, float8, int4) int4",
         row ->
             bucket(finite(row.real(0)), finite(row.real(1)), finite(row.real(2)), row.integer(3)));
+  }
+
+  private static double sqrt(double x) {
+    if (x < 0) {
+      throw Transcendentals.negativeRoot();
+    }
+    return Math.sqrt(x);
   }
 
   private static long gcd(long a, long b) {
