@@ -1,5 +1,6 @@
 package dev.lanternfish.bench;
 
+import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.sql.SqlBench;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       StorageBench.class,
       AnalystsBench.class,
       SqlBench.class,
+      ClientsBench.class,
     })
 public final class Bench {
   public static void main(String[] arguments) {

@@ -1,0 +1,2 @@
+/** What a client waits for, beside PostgreSQL. */
+package dev.lanternfish.bench.clients;
