@@ -96,6 +96,7 @@ final class Site {
   }
 
   void enqueue(Flight flight) {
+    tenant.fed(flight.queuedAt());
     queue.addLast(flight);
     offerIfDue();
   }
@@ -189,10 +190,10 @@ final class Site {
     }
   }
 
-  /** Looks for stragglers, once the statement has nothing better to do with a permit. */
+  /** Looks for stragglers, once they are all that the statement waits for. */
   void tick(long now) {
     stragglers.clear();
-    if (tally.hedgeAfterNanos() > 0 && tenant.backlog() == 0) {
+    if (tally.hedgeAfterNanos() > 0 && tenant.hasRunDry(now)) {
       for (Request request : watched) {
         if (request.isDueForHedge(this, now)) {
           stragglers.add(request);

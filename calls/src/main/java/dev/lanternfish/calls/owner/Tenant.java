@@ -7,9 +7,13 @@ import dev.lanternfish.core.model.CallSite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** One statement at one owner. */
 final class Tenant implements Account.Spender {
+  /** An empty queue that is fed more often than this only means that the scan is slow. */
+  private static final long DRY_AFTER = TimeUnit.MILLISECONDS.toNanos(150);
+
   final Account account;
 
   /** Marks the answers that the statement stores. */
@@ -19,11 +23,22 @@ final class Tenant implements Account.Spender {
   final Map<CallSite, Site> sites = new HashMap<>();
   private final Owner owner;
   private long bytes;
+  private long fedAt = System.nanoTime();
 
   Tenant(Owner owner, Account account) {
     this.owner = owner;
     this.account = account;
     writer = Deal.hash(account.statement().id());
+  }
+
+  void fed(long time) {
+    if (time - fedAt > 0) {
+      fedAt = time;
+    }
+  }
+
+  boolean hasRunDry(long now) {
+    return now - fedAt > DRY_AFTER && backlog() == 0;
   }
 
   long bytes() {
