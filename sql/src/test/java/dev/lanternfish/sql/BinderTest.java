@@ -107,6 +107,15 @@ class BinderTest {
   }
 
   @Test
+  void aChainOfWithQueriesCountsAsNesting() {
+    String chain =
+        IntStream.range(1, 500)
+            .mapToObj(i -> ", t%d AS (TABLE t%d)".formatted(i, i - 1))
+            .collect(Collectors.joining("", "WITH t0 AS (SELECT 1)", " TABLE t499"));
+    assertFails(chain, "54001", "nested at most");
+  }
+
+  @Test
   void samplesAreDistinctButAnErrorSharesItsCall() {
     String call = "ai_complete(note, model => 'warm')";
     List<Term> outputs =

@@ -20,6 +20,7 @@ final class CommonTable {
   private final Scope scope;
   private final boolean isVolatile;
   private final boolean arbitrary;
+ private final int height;
   private @Nullable Output unused;
 
   /** Binds the first copy at once, which reports the query's errors even if nothing reads it. */
@@ -30,7 +31,7 @@ final class CommonTable {
     Findings findings = scope.findings();
     int volatileBefore = findings.volatileCalls();
     int choicesBefore = findings.arbitraryChoices();
-    this.unused = copy();
+    this.height = findings.height(() -> unused = copy());
     this.isVolatile = findings.volatileCalls() > volatileBefore;
     this.arbitrary = findings.arbitraryChoices() > choicesBefore;
   }
@@ -64,7 +65,8 @@ final class CommonTable {
   }
 
   private Output use() {
-    Output first = unused;
+    scope.findings().reach(height);
+ Output first = unused;
     unused = null;
     if (isVolatile) {
       scope.findings().noteVolatileCall();

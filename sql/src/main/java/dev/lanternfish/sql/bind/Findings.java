@@ -19,6 +19,7 @@ final class Findings {
   private final Set<String> unsteadyCtes;
   private boolean expandsArrays;
   private int depth;
+ private int deepest;
   private long terms;
   private int sources;
   private int volatileCalls;
@@ -30,11 +31,28 @@ final class Findings {
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
-    StatementLimits.checkDepth(++depth);
+    depth++;
+ reach(0);
     countTerms(1);
     T result = step.get();
     depth--;
     return result;
+  }
+
+  /** Notes that something this many levels high stands at the current depth. */
+  void reach(int height) {
+    deepest = Math.max(deepest, depth + height);
+    StatementLimits.checkDepth(deepest);
+  }
+
+  /** How many levels the step goes below the current depth. */
+  int height(Runnable step) {
+    int before = deepest;
+    deepest = depth;
+    step.run();
+    int height = deepest - depth;
+    deepest = Math.max(before, deepest);
+    return height;
   }
 
   /** The term, charged once more against the limit, since later stages will see it again. */

@@ -64,6 +64,10 @@ final class Grouping {
     return call.variable();
   }
 
+  static Rel.AggregateValue countRows(Variable result) {
+    return new Rel.AggregateValue(result, "count", List.of(), false, null, List.of());
+  }
+
   boolean isGrouped() {
     return !sets.isEmpty() || !aggregates.isEmpty();
   }

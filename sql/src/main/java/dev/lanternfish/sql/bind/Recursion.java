@@ -68,7 +68,8 @@ final class Recursion {
       throw SqlException.unsupported(
           "a recursive query with a volatile function, or with UNION and a window or LIMIT");
     }
-    int rounds = scope.isInExpression() ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
+    // Inside an expression, the planner copies every round again to remove the correlation.
+ int rounds = scope.outer() != null ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
     List<Output> parts = new ArrayList<>(List.of(first, fitted(second, first)));
     IntStream.rangeClosed(2, rounds).forEach(number -> parts.add(round(number)));
     return Optional.of(union(Rel.SetKind.UNION_ALL, List.of(union(kind, parts), overflow(rounds))));
@@ -120,7 +121,7 @@ final class Recursion {
         .renamed(item.name(), shape.names());
   }
 
-  /** Its columns fail too, or a filter pushed down into it could drop its rows unnoticed. */
+  /** No rows, or a failure. Its columns fail too, so no filter on them can hide that. */
   private Output overflow(int rounds) {
     Output extra = round(rounds + 1);
     if (kind == Rel.SetKind.UNION) {
@@ -133,10 +134,13 @@ final class Recursion {
     String message =
         "recursive query \"%s\" needs more than %d rounds, which is not supported"
             .formatted(item.name(), rounds);
+    Variable count = new Variable("rows", SqlType.BIGINT);
+    Rel counted = new Rel.Aggregate(extra.rel(), List.of(), List.of(Grouping.countRows(count)));
+    Term any = Terms.compare(">", count, Terms.bigint(0));
     Function<SqlType, Term> failure =
-        type -> Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type);
+        type -> Terms.choose(List.of(any, Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type)), Terms.nullOf(type));
     return extra
-        .over(new Rel.Filter(new Rel.Limit(extra.rel(), 0, 1), failure.apply(SqlType.BOOLEAN)))
+        .over(new Rel.Filter(counted, failure.apply(SqlType.BOOLEAN)))
         .withValues(Terms.types(extra.values()).stream().map(failure).toList());
   }
 

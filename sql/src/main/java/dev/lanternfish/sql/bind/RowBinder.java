@@ -56,7 +56,7 @@ final class RowBinder {
 
   /** {@code (table).column} or {@code (set_function(...)).column}. */
   Term field(Expression.FieldOf access) {
-    if (access.operand() instanceof Call call && call.name().equals(EXPAND_ARRAY)) {
+    if (access.operand() instanceof Call call && call.name().equals(EXPAND_ARRAY) && access.name().matches("[xn]")) {
       return expandArray(call, access.name());
     }
     if (access.operand() instanceof Call call && FunctionTableBinder.returnsSet(call)) {

@@ -63,10 +63,9 @@ record StoredRows(Target target, Source source, List<Term> values, Variable file
   static Query countByFile(Rel changed, Term file) {
     Assignment key = Assignment.of("file", file);
     Variable rows = new Variable("rows", SqlType.BIGINT);
-    Rel.AggregateValue count =
-        new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());
+    
     return new Query(
-        new Rel.Aggregate(changed, List.of(key), List.of(count)), List.of(key.variable(), rows));
+        new Rel.Aggregate(changed, List.of(key), List.of(Grouping.countRows(rows))), List.of(key.variable(), rows));
   }
 
   /**
