@@ -31,10 +31,10 @@ public final class PlannedQuery {
   }
 
   public double estimatedCost() {
- return calls.sites().stream().mapToDouble(SiteEstimate::cost).sum();
- }
+    return calls.sites().stream().mapToDouble(SiteEstimate::cost).sum();
+  }
 
- public List<String> explain() {
+  public List<String> explain() {
     return Stream.concat(text.lines(List.of()).stream(), calls.estimated().stream()).toList();
   }
 

@@ -3,7 +3,6 @@ package dev.lanternfish.planner;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
-import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -121,7 +120,7 @@ public final class Planner {
         SplitDistinctAggregates::apply,
         rel -> OrderJoins.apply(rel, estimator),
         // The calls take their places last, so no other rule can move work above them.
-        rel -> DeferCalls.apply(rel, readInPart),
+        rel -> DeferCalls.apply(rel, readInPart, estimator),
         PushDownFilters::apply,
         prune,
         LiftCalls::apply);
@@ -130,19 +129,10 @@ public final class Planner {
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {
     Set<Integer> sites = new HashSet<>();
     for (Rel node : Rels.nodes(rel)) {
-      if (node instanceof Rel.Calls calls && (readInPart || isLimited(calls))) {
+      if (node instanceof Rel.Calls calls && (readInPart || Rels.isLimited(calls))) {
         calls.steps().forEach(step -> step.calls().forEach(call -> sites.add(call.site().id())));
       }
     }
     return sites;
-  }
-
-  private static boolean isLimited(Rel rel) {
-    return switch (rel) {
-      case Rel.Limit limit when limit.count() != Limit.ALL -> true;
-      case Rel.Calls calls when calls.limit() != Limit.ALL -> true;
-      case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
-      default -> false;
-    };
   }
 }

@@ -163,6 +163,16 @@ public final class Rels {
     };
   }
 
+  /** Whether a LIMIT at or below this node bounds its rows. */
+  public static boolean isLimited(Rel rel) {
+    return switch (rel) {
+      case Rel.Limit limit when limit.count() != Long.MAX_VALUE -> true;
+      case Rel.Calls calls when calls.limit() != Long.MAX_VALUE -> true;
+      case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
+      default -> false;
+    };
+  }
+
   public static boolean hasExactlyOneRow(Rel rel) {
     return switch (rel) {
       case Rel.Rows rows -> rows.rows().size() == 1;

@@ -130,6 +130,13 @@ public final class Terms {
             == Volatility.VOLATILE;
   }
 
+  /** Whether a condition must see just the rows that reach it as written, no more and no fewer. */
+  public static boolean isAnchored(Term term) {
+    return isVolatile(term)
+        || anyPart(
+            term, part -> part instanceof Term.Call call && call.function().equals(RAISE_ERROR));
+  }
+
   public static List<SqlType> types(List<? extends Term> terms) {
     return terms.stream().map(Term::type).toList();
   }

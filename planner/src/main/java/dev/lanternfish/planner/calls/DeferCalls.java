@@ -7,6 +7,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -19,15 +20,22 @@ import java.util.function.UnaryOperator;
  * call written in an inner one. {@link LiftCalls} makes the copies one again.
  */
 public final class DeferCalls {
-  private DeferCalls() {}
+  /** Under a LIMIT, an answer is compared with each of this many rows rather than hashed. */
+  private static final double FEW_ROWS = 1_000;
+
+  private final Estimator estimator;
+
+  private DeferCalls(Estimator estimator) {
+    this.estimator = estimator;
+  }
 
   /**
    * Defers all that can be, and computes the rest at the top.
    *
    * @param readInPart whether the client may stop reading early, as if the query had a LIMIT
    */
-  public static Rel apply(Rel rel, boolean readInPart) {
-    Deferred deferred = defer(rel);
+  public static Rel apply(Rel rel, boolean readInPart, Estimator estimator) {
+    Deferred deferred = new DeferCalls(estimator).defer(rel, readInPart);
     UnaryOperator<Rel> finish = rows -> deferred.over(rows).filtered().defining(_ -> true).rel();
     return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
   }
@@ -42,16 +50,25 @@ public final class DeferCalls {
     };
   }
 
-  private static Deferred defer(Rel rel) {
+  /** {@code limited} is whether a LIMIT above may need only some of the rows. */
+  private Deferred defer(Rel rel, boolean limited) {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
       case Rel.Join join ->
-          new DeferThroughJoin(join, defer(join.left()), defer(join.right())).apply();
+          new DeferThroughJoin(
+                  join,
+                  defer(join.left(), limited),
+                  defer(join.right(), limited),
+                  side -> limited && estimator.of(side).rows() <= FEW_ROWS)
+              .apply();
       case Rel.SetOperation union ->
           DeferThroughUnion.apply(
-              union, union.branches().stream().map(branch -> defer(branch.rel())).toList());
+              union,
+              union.branches().stream().map(branch -> defer(branch.rel(), limited)).toList());
       case Rel.Unary unary -> {
-        Deferred input = defer(unary.input()).readyFor(Rels.terms(unary));
+        boolean limitedBelow =
+            unary instanceof Rel.Limit || (limited && !(unary instanceof Rel.Aggregate));
+        Deferred input = defer(unary.input(), limitedBelow).readyFor(Rels.terms(unary));
         yield through(Rels.mapTerms(unary, input::inline), input);
       }
     };

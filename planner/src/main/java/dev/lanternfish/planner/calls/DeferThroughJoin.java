@@ -1,6 +1,8 @@
 package dev.lanternfish.planner.calls;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
@@ -14,7 +16,10 @@ import dev.lanternfish.planner.subquery.DomainJoin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Defers the calls of a join's sides and of its condition, so that only rows with a partner are
@@ -26,8 +31,17 @@ final class DeferThroughJoin {
   private Deferred right;
   private final List<Term> conjuncts = new ArrayList<>();
 
-  DeferThroughJoin(Rel.Join join, Deferred left, Deferred right) {
+  private final Predicate<Rel> canCompareWithAll;
+
+  /**
+   * Takes a join whose sides have been deferred.
+   *
+   * @param canCompareWithAll whether it pays to compare an answer with all of a side's rows, so
+   *     that the call can wait for a LIMIT
+   */
+  DeferThroughJoin(Rel.Join join, Deferred left, Deferred right, Predicate<Rel> canCompareWithAll) {
     this.join = join;
+    this.canCompareWithAll = canCompareWithAll;
     this.left = left.readyToRepeat();
     this.right = right.readyToRepeat();
   }
@@ -36,6 +50,10 @@ final class DeferThroughJoin {
     conjuncts.addAll(Logic.conjuncts(left.inline(right.inline(join.condition()))));
     if (join.kind() == JoinKind.FULL) {
       return full();
+    }
+    Optional<Deferred> membership = asArrayMembership();
+    if (membership.isPresent()) {
+      return membership.get();
     }
     computeKeyIfThereIsNoOther();
     if (join.kind() == JoinKind.INNER) {
@@ -55,6 +73,54 @@ final class DeferThroughJoin {
   }
 
   /**
+   * Writes {@code answer IN (a short list)} as a test against an array, which can be deferred like
+   * any other term.
+   */
+  private Optional<Deferred> asArrayMembership() {
+    if (Rels.showsRight(join.kind())
+        || conjuncts.size() != 1
+        || !right.predicates().isEmpty()
+        || !canCompareWithAll.test(right.rel())) {
+      return Optional.empty();
+    }
+    Term condition = conjuncts.getFirst();
+    return Equality.between(condition, Rels.variables(left.rel()), Rels.variables(right.rel()))
+        .filter(
+            key ->
+                !key.nullsEqual()
+                    && Terms.hasCalls(key.left())
+                    && !Terms.hasCalls(key.right())
+                    && key.left().type().equals(key.right().type())
+                    && key.right().type().kind() != Kind.ARRAY)
+        .map(
+            key -> {
+              Variable list = new Variable("list", SqlType.arrayOf(key.right().type()));
+              Rel lists =
+                  new Rel.Aggregate(
+                      right.rel(),
+                      List.of(),
+                      List.of(
+                          new Rel.AggregateValue(
+                              list, "array_agg", List.of(key.right()), true, null, List.of())));
+              Term member =
+                  Logic.choose(
+                      Logic.isNull(list), Logic.FALSE, Logic.compare(key.left(), "= any", list));
+              Deferred joined =
+                  left.over(new Rel.Join(JoinKind.INNER, left.rel(), lists, Logic.TRUE));
+              return join.mark() != null
+                  ? joined.plus(
+                      Map.of(
+                          join.mark(),
+                          Logic.isTwoValued(condition) ? Logic.isTrue(member) : member),
+                      List.of())
+                  : joined.plus(
+                      Map.of(),
+                      List.of(
+                          join.kind() == JoinKind.SEMI ? member : Logic.not(Logic.isTrue(member))));
+            });
+  }
+
+  /**
    * With no cheap key, every row of both sides is needed anyway, and hashing the answers beats
    * trying each pair.
    */
@@ -66,10 +132,11 @@ final class DeferThroughJoin {
             .filter(
                 conjunct -> Equality.between(conjunct, leftVariables, rightVariables).isPresent())
             .toList();
-    boolean pairsAreRows =
+    boolean tryEachPair =
         join.kind() == JoinKind.INNER
-            && (Rels.hasAtMostOneRow(left.rel()) || Rels.hasAtMostOneRow(right.rel()));
-    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !pairsAreRows) {
+            && Stream.of(left.rel(), right.rel())
+                .anyMatch(canCompareWithAll.or(Rels::hasAtMostOneRow));
+    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !tryEachPair) {
       conjuncts.set(conjuncts.indexOf(keys.getFirst()), computeOnSides(keys.getFirst()));
     }
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates each call site from table statistics. It makes no call and reads no row. */
 public final class CallEstimator {
@@ -25,11 +26,17 @@ public final class CallEstimator {
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
     CallEstimator calls = new CallEstimator(estimator);
-    calls.visit(rel, Map.of());
+    calls.visit(rel, Map.of(), null);
     return List.copyOf(calls.sites.values());
   }
 
-  private void visit(Rel rel, Map<Variable, String> neededAbove) {
+  /**
+   * Walks down from the root.
+   *
+   * @param neededAbove the variables that a clause above needs for every row
+   * @param rowsNeededBy the nearest clause above that needs every row, unless a LIMIT is nearer
+   */
+  private void visit(Rel rel, Map<Variable, String> neededAbove, @Nullable String rowsNeededBy) {
     Map<Variable, String> neededBy = new HashMap<>(neededAbove);
     String clause =
         switch (rel) {
@@ -51,12 +58,16 @@ public final class CallEstimator {
       }
     }
     if (rel instanceof Rel.Calls calls) {
-      add(calls, neededBy);
+      add(calls, neededBy, rowsNeededBy);
     }
-    Rels.inputs(rel).forEach(input -> visit(input, neededBy));
+    String below =
+        rel instanceof Rel.Limit || rel instanceof Rel.Sort
+            ? null
+            : clause != null ? clause : rowsNeededBy;
+    Rels.inputs(rel).forEach(input -> visit(input, neededBy, below));
   }
 
-  private void add(Rel.Calls calls, Map<Variable, String> neededBy) {
+  private void add(Rel.Calls calls, Map<Variable, String> neededBy, @Nullable String rowsNeededBy) {
     Estimate input = estimator.of(calls.input());
     double rows =
         input.rows() * Math.min(1, calls.limit() / Math.max(estimator.of(calls).rows(), 1));
@@ -71,13 +82,15 @@ public final class CallEstimator {
         }
         double bytes =
             call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum();
+        String reason =
+            Rels.isLimited(calls)
+                ? null
+                : step.keep() != null && rowsNeededBy != null
+                    ? rowsNeededBy
+                    : neededBy.get(call.answer());
         sites.merge(
             call.site().id(),
-            SiteEstimate.of(
-                call.site(),
-                Math.max(asked, Math.min(rows, 1)),
-                bytes,
-                neededBy.get(call.answer())),
+            SiteEstimate.of(call.site(), Math.max(asked, Math.min(rows, 1)), bytes, reason),
             SiteEstimate::plus);
       }
       rows *= step.keep() == null ? 1 : Selectivity.of(step.keep(), input);

@@ -28,7 +28,7 @@ final class Implications {
       Term test = Logic.withoutIsTrue(conjunct);
       if (!test.equals(conjunct)) {
         found.addAll(conjuncts(test));
-      } else if (Logic.is(conjunct, Form.OR) && !Terms.isVolatile(conjunct)) {
+      } else if (Logic.is(conjunct, Form.OR) && !Terms.isAnchored(conjunct)) {
         List<List<Term>> branches =
             Logic.disjuncts(conjunct).stream().map(Logic::conjuncts).toList();
         List<Term> shared =

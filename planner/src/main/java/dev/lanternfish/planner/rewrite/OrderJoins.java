@@ -113,7 +113,7 @@ public final class OrderJoins {
     }
     Rels.inputs(rel).forEach(input -> flatten(input, parts, conditions, above));
     for (Term conjunct : Logic.conjuncts(Rels.terms(rel).getFirst())) {
-      if (Terms.isVolatile(conjunct)) {
+      if (Terms.isAnchored(conjunct)) {
         above.add(conjunct);
       } else {
         conditions.add(new Condition(conjunct, Terms.variables(conjunct), isCostly(conjunct)));
@@ -164,7 +164,7 @@ public final class OrderJoins {
     if (rows instanceof Rel.Join inner
         && inner.kind() == JoinKind.INNER
         && !isCostly(semi.condition())
-        && !Terms.isVolatile(semi.condition())
+        && !Terms.isAnchored(semi.condition())
         && !Rels.anyTerm(semi.right(), Terms::hasCalls)) {
       List<Term> condition = List.of(inner.condition());
       if (!Terms.uses(semi.condition(), Rels.variables(inner.right()))

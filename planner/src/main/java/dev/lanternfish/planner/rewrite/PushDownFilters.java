@@ -31,7 +31,7 @@ public final class PushDownFilters {
   }
 
   private static boolean isMovable(Term conjunct) {
-    return !Terms.hasCalls(conjunct) && !Terms.isVolatile(conjunct);
+    return !Terms.hasCalls(conjunct) && !Terms.isAnchored(conjunct);
   }
 
   private static Rel push(Rel rel, List<Term> conjuncts) {

@@ -3,6 +3,7 @@ package dev.lanternfish.planner.rewrite;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
@@ -46,9 +47,33 @@ public final class PushDownLimits {
       return belowValues(
           sort.input(),
           Terms.variables(Rels.terms(sort)),
-          rows -> Rels.withInput(limit, Rels.withInput(sort, rows)));
+          rows ->
+              Rels.withInput(
+                  limit, Rels.withInput(sort, withFewerLeftRows(rows, limit, sort.orderBy()))));
     }
-    return Rels.withInput(limit, input);
+    return Rels.withInput(limit, withFewerLeftRows(input, limit, List.of()));
+  }
+
+  /**
+   * Each left row of a left join gives at least one row, so the join need only ask about the first
+   * few.
+   */
+  private static Rel withFewerLeftRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
+    if (limit.count() == Long.MAX_VALUE
+        || !(rows instanceof Rel.Join join)
+        || join.kind() != Rel.JoinKind.LEFT
+        || !Rels.anyTerm(join, Terms::hasCalls)
+        || order.stream()
+            .anyMatch(
+                key ->
+                    Terms.isVolatile(key.value())
+                        || Terms.uses(key.value(), Rels.variables(join.right())))) {
+      return rows;
+    }
+    Rel left = order.isEmpty() ? join.left() : new Rel.Sort(join.left(), order);
+    Rel first =
+        push(new Rel.Limit(left, 0, LongMath.saturatedAdd(limit.offset(), limit.count())), left);
+    return Rels.rejoin(join, first, join.right(), List.of(join.condition()));
   }
 
   private static Rel belowValues(Rel input, Set<Variable> needed, UnaryOperator<Rel> topK) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -33,6 +34,11 @@ final class Domain {
   private static final Set<String> SAME_FOR_TIES =
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
+  /**
+   * A source can hold the copies made for earlier subqueries, so each further one may double it.
+   */
+  private static final int MAX_SOURCE_NODES = 2_000;
+
   private final List<Variable> outer;
   private final Rel source;
 
@@ -40,6 +46,11 @@ final class Domain {
   Domain(Rel.Join join) {
     this.outer = outer(join);
     this.source = source(join);
+    if (Rels.nodes(source).size() > MAX_SOURCE_NODES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the statement has too many correlated subqueries that depend on each other");
+    }
     if (Rels.anyTerm(source, Terms::isVolatile)) {
       throw SqlException.unsupported(
           "a subquery of this form that depends on a volatile function or on a model above temperature 0");
@@ -95,7 +106,7 @@ final class Domain {
         List<Term> cheap =
             Logic.conjuncts(filter.condition()).stream()
                 .filter(
-                    conjunct -> !Terms.isVolatile(conjunct) && (exact || !Terms.hasCalls(conjunct)))
+                    conjunct -> !Terms.isAnchored(conjunct) && (exact || !Terms.hasCalls(conjunct)))
                 .toList();
         Rel input =
             superset(
