@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One task's asks. Checking and hashing happen on the task's threads, and the rest on the loop. */
@@ -29,6 +30,7 @@ final class Caller implements ModelCaller {
   private final Map<Integer, Inquiry> inquiries = new ConcurrentHashMap<>();
   private volatile @Nullable SqlException failure;
   private volatile double queueMillis;
+  private final AtomicLong paidAnswers = new AtomicLong();
 
   Caller(Asker asker, StatementContext statement) {
     this.asker = asker;
@@ -88,6 +90,11 @@ final class Caller implements ModelCaller {
   }
 
   @Override
+  public long paidAnswers() {
+    return paidAnswers.get();
+  }
+
+  @Override
   public long queueMillis() {
     return Math.round(queueMillis);
   }
@@ -97,7 +104,8 @@ final class Caller implements ModelCaller {
     asker.loop.execute(() -> fail(new SqlException(SqlState.QUERY_CANCELED, "the task has ended")));
   }
 
-  void waited(int millis) {
+  void paid(int millis) {
+    paidAnswers.incrementAndGet();
     queueMillis += (millis - queueMillis) * SMOOTHING;
   }
 

@@ -104,7 +104,9 @@ final class Inquiry {
 
   void answered(Ask ask, Frame.Answered frame) {
     inOutage = false;
-    caller.waited(frame.queueMillis());
+    if (frame.source() == Frame.Source.PAID) {
+      caller.paid(frame.queueMillis());
+    }
     switch (frame.result()) {
       case Result.Failure(Answer.Reason reason, String message) ->
           ask.complete(new Answer.RowFailure(reason, message));

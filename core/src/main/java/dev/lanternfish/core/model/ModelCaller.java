@@ -16,7 +16,10 @@ public interface ModelCaller extends AutoCloseable {
    */
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
-  /** How long recent answers waited at their owners for a permit, smoothed; 0 for stored ones. */
+  /** How many of its answers so far came from a request that the ask itself caused. */
+  long paidAnswers();
+
+  /** How long the recent ones among those waited at their owners for a permit, smoothed. */
   long queueMillis();
 
   /** Withdraws every call that is still open. */

@@ -12,25 +12,38 @@ import java.util.List;
  * window grows while calls hardly queue at their owners, and shrinks while they queue for long.
  */
 final class AskWindow {
-  private static final long STARVING_QUEUE_MILLIS = 300;
-  private static final long SHORT_QUEUE_MILLIS = 900;
-  private static final long LONG_QUEUE_MILLIS = 1800;
+  private static final long STARVING_QUEUE_MILLIS = 400;
+  private static final long SHORT_QUEUE_MILLIS = 1000;
+  private static final long LONG_QUEUE_MILLIS = 2500;
 
-  /** Stored answers come at any rate, and must not open the window without end. */
-  private static final double MAX_SECONDS_OF_QUOTA = 60;
+  /**
+   * Each task keeps this much of its even share. News of a long queue is as old as the queue is
+   * long, so without a floor the window goes on shrinking after the queue has gone.
+   */
+  private static final double FLOOR_SECONDS = 1.5;
 
-  private static final double MIN_CEILING_ROWS = 4096;
+  private static final double CEILING_SECONDS = 120;
+
+  /** Stored answers say nothing about the quota, so they open the window only this far. */
+  private static final double REPLAY_ROWS = 2048;
+
   private static final double GUESSED_REQUESTS_PER_SECOND = 1000;
+  private static final double GUESSED_TOKENS_PER_ROW = 200;
   private static final int GUESSED_ROWS_PER_EMBEDDING_REQUEST = 64;
 
+  private final int subBatch;
   private final double floor;
   private final double ceiling;
   private double rows;
 
-  AskWindow(double firstRows, int subBatch, double rowsPerSecond) {
-    floor = subBatch;
-    ceiling = Math.max(Math.max(floor, MIN_CEILING_ROWS), rowsPerSecond * MAX_SECONDS_OF_QUOTA);
-    rows = Math.clamp(firstRows, floor, ceiling);
+  /**
+   * @param rowsPerSecond what the quota allows all the tasks together
+   */
+  AskWindow(double rowsPerSecond, int tasks, int subBatch) {
+    this.subBatch = subBatch;
+    floor = Math.max(subBatch, FLOOR_SECONDS * rowsPerSecond / tasks);
+    ceiling = Math.max(Math.max(floor, REPLAY_ROWS), CEILING_SECONDS * rowsPerSecond);
+    rows = floor;
   }
 
   /** The rate at which the most generous of the asks' gateways could answer rows. */
@@ -40,20 +53,23 @@ final class AskWindow {
 
   private static double rowsPerSecond(Model model) {
     Quota quota = model.gateway().quota();
-    double requests = Double.POSITIVE_INFINITY;
-    if (quota.requestsPerSecond() != Quota.NONE) {
-      requests = quota.requestsPerSecond();
-    }
-    if (quota.requestsPerMinute() != Quota.NONE) {
-      requests = Math.min(requests, quota.requestsPerMinute() / 60.0);
-    }
-    if (Double.isInfinite(requests)) {
-      requests = Math.max(GUESSED_REQUESTS_PER_SECOND, quota.maxInFlight());
-    }
-    return requests
-        * (model.kind() == Model.Kind.EMBEDDING
+    int rowsPerRequest =
+        model.kind() == Model.Kind.EMBEDDING
             ? GUESSED_ROWS_PER_EMBEDDING_REQUEST
-            : model.packRows());
+            : model.packRows();
+    double requests =
+        Math.min(orInfinite(quota.requestsPerSecond()), orInfinite(quota.requestsPerMinute()) / 60);
+    if (Double.isInfinite(requests)) {
+      requests =
+          quota.maxInFlight() == Quota.NONE ? GUESSED_REQUESTS_PER_SECOND : quota.maxInFlight();
+    }
+    return Math.min(
+        requests * rowsPerRequest,
+        orInfinite(quota.tokensPerMinute()) / 60 / GUESSED_TOKENS_PER_ROW);
+  }
+
+  private static double orInfinite(long limit) {
+    return limit == Quota.NONE ? Double.POSITIVE_INFINITY : limit;
   }
 
   long rows() {
@@ -63,16 +79,18 @@ final class AskWindow {
   /**
    * Takes in some answers.
    *
+   * @param paid those among them that each caused a request
    * @param waitingRows how many rows were waiting, these included. A window that is not in use
    *     learns nothing about whether it could be larger.
    */
-  void answered(int answers, long waitingRows, long queueMillis) {
+  void answered(long answers, long paid, long waitingRows, long queueMillis) {
     double change = 0;
     if (queueMillis > LONG_QUEUE_MILLIS) {
-      change = -0.5;
-    } else if (queueMillis < SHORT_QUEUE_MILLIS && waitingRows >= rows * 0.75) {
-      change = queueMillis < STARVING_QUEUE_MILLIS ? 1 : 0.25;
+      change = -0.25 * paid;
+    } else if (queueMillis < SHORT_QUEUE_MILLIS && waitingRows + subBatch >= rows * 0.75) {
+      long counted = rows < REPLAY_ROWS ? answers : paid;
+      change = queueMillis < STARVING_QUEUE_MILLIS ? 1.5 * counted : 0.25 * counted;
     }
-    rows = Math.clamp(rows + change * answers, floor, ceiling);
+    rows = Math.clamp(rows + change, floor, ceiling);
   }
 }

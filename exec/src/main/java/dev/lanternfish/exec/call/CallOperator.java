@@ -11,6 +11,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class CallOperator implements Operator {
   private final Inbox inbox = new Inbox();
   private final Asker asker;
   private final AskWindow window;
+  private final long trialRows;
   private final Exit exit;
 
   private @Nullable Page input;
@@ -66,6 +68,7 @@ final class CallOperator implements Operator {
   private long outputRows;
   private long waitingBytes;
   private long bytesPerRow;
+  private long paidAnswers;
   private boolean working;
   private CompletableFuture<?> blocked = NOT_BLOCKED;
   private CompletableFuture<?> nextRaise = NOT_BLOCKED;
@@ -81,12 +84,11 @@ final class CallOperator implements Operator {
     maxBytes =
         Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
     route = new Route(node, context.statement());
-    double rate = AskWindow.rowsPerSecond(node.asks());
-    double firstRows = rate / environment.tasks();
-    if (route.order().hasChoice()) {
-      firstRows = Math.min(firstRows, (double) TRIAL_SUB_BATCHES * settings.subBatch());
-    }
-    window = new AskWindow(firstRows, settings.subBatch(), rate);
+    window =
+        new AskWindow(
+            AskWindow.rowsPerSecond(node.asks()), environment.tasks(), settings.subBatch());
+    trialRows =
+        route.order().hasChoice() ? (long) TRIAL_SUB_BATCHES * settings.subBatch() : Limit.ALL;
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
     caller = environment.callers().get();
     asker = new Asker(caller, route, inbox);
@@ -161,7 +163,8 @@ final class CallOperator implements Operator {
   private int admit(Page page) {
     long credits = LongMath.saturatedAdd(wantedRows(), slack) - (startedRows - droppedRows);
     long wish = Math.min(credits, page.getPositionCount() - inputPosition);
-    long room = window.rows() - waitingRows;
+    long room =
+        Math.min(window.rows(), Math.max(trialRows, 2 * (startedRows - waitingRows))) - waitingRows;
     long rowBytes =
         Math.max(
             bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
@@ -196,7 +199,9 @@ final class CallOperator implements Operator {
       byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
     }
     byStop.forEach(this::judge);
-    window.answered(answers, waitedRows, caller.queueMillis());
+    long paid = caller.paidAnswers() - paidAnswers;
+    paidAnswers += paid;
+    window.answered(answers, paid, waitedRows, caller.queueMillis());
     return true;
   }
 

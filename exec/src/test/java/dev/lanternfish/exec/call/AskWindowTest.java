@@ -5,31 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class AskWindowTest {
-  private final AskWindow window = new AskWindow(1000, 16, 1000);
+  private static final long FLOOR = 3000;
+  private final AskWindow window = new AskWindow(16_000, 8, 16);
 
   @Test
-  void doublesInARoundTripWhileTheOwnersAreIdle() {
-    window.answered(1000, 1000, 0);
-    assertThat(window.rows()).isEqualTo(2000);
+  void moreThanDoublesInARoundTripWhileTheOwnersAreIdle() {
+    window.answered(FLOOR, FLOOR, FLOOR, 0);
+    assertThat(window.rows()).isGreaterThan(2 * FLOOR);
   }
 
   @Test
   void staysPutWhileItIsNotWhatHoldsRowsBack() {
-    window.answered(100, 100, 0);
-    assertThat(window.rows()).isEqualTo(1000);
+    window.answered(100, 100, 100, 0);
+    assertThat(window.rows()).isEqualTo(FLOOR);
   }
 
   @Test
-  void shrinksUnderALongQueueButNeverCloses() {
-    window.answered(1000, 1000, 5000);
-    assertThat(window.rows()).isEqualTo(500);
-    window.answered(10_000, 500, 5000);
-    assertThat(window.rows()).isEqualTo(16);
+  void shrinksUnderALongQueueButKeepsItsShare() {
+    window.answered(FLOOR, FLOOR, FLOOR, 0);
+    window.answered(1_000_000, 1_000_000, FLOOR, 5000);
+    assertThat(window.rows()).isEqualTo(FLOOR);
   }
 
   @Test
-  void storedAnswersDoNotOpenItWithoutEnd() {
-    window.answered(10_000_000, 10_000_000, 0);
-    assertThat(window.rows()).isEqualTo(60_000);
+  void storedAnswersOpenOnlyASmallWindow() {
+    window.answered(FLOOR, 0, FLOOR, 0);
+    assertThat(window.rows()).isEqualTo(FLOOR);
+
+    AskWindow small = new AskWindow(50, 80, 16);
+    for (int round = 0; round < 100; round++) {
+      small.answered(small.rows(), 0, small.rows(), 0);
+    }
+    assertThat(small.rows()).isBetween(2000L, 6000L);
   }
 }

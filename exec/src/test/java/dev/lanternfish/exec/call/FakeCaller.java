@@ -68,6 +68,11 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
+  public long paidAnswers() {
+    return 0;
+  }
+
+  @Override
   public long queueMillis() {
     return 0;
   }
