@@ -1,5 +1,6 @@
 package dev.lanternfish.expr;
 
+import com.google.common.base.Ascii;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the parts of an expression that are the same for every row of a statement. */
 public final class ConstantFolder {
+  private static final int MAX_QUOTED = 200;
+
   private final StatementContext context;
   private final boolean raises;
 
@@ -69,7 +72,13 @@ public final class ConstantFolder {
       if (expr instanceof Expr.Special
           && expr.arguments().getFirst() instanceof Expr.Constant literal
           && literal.type().kind() == Kind.UNKNOWN) {
-        throw new SqlException(e.state(), e.getMessage() + ": \"" + literal.value() + "\"", e);
+        throw new SqlException(
+            e.state(),
+            e.getMessage()
+                + ": \""
+                + Ascii.truncate(String.valueOf(literal.value()), MAX_QUOTED, "...")
+                + "\"",
+            e);
       }
       throw e;
     }

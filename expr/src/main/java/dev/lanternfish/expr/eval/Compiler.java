@@ -13,7 +13,6 @@ import dev.lanternfish.expr.function.Resolved;
 import dev.lanternfish.expr.library.ArrayFunctions;
 import dev.lanternfish.expr.library.Builtins;
 import dev.lanternfish.expr.library.CastKernels;
-import dev.lanternfish.expr.library.Comparison;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
@@ -28,9 +27,28 @@ import java.util.Set;
  * batch.
  */
 public final class Compiler {
+  /** Bounds the nodes that keep a vector, and so the memory of an expression of any size. */
+  private static final int MAX_REMEMBERING = 128;
+
   private final StatementContext context;
   private final boolean usesDictionaries;
-  private final Map<Expr, Node> shared = new HashMap<>();
+  private final Map<Expr, Shared> shared = new HashMap<>();
+  private int remembered;
+
+  /** A node that keeps its result for the batch, once it is known to have a second user. */
+  private static final class Shared implements Node {
+    final Node node;
+    boolean remembered;
+
+    Shared(Node node) {
+      this.node = node;
+    }
+
+    @Override
+    public Vector evaluate(Rows rows) {
+      return remembered ? rows.once(node) : node.evaluate(rows);
+    }
+  }
 
   public Compiler(StatementContext context) {
     this(context, true);
@@ -42,27 +60,30 @@ public final class Compiler {
   }
 
   public Node compile(Expr expr) {
-    Node known = shared.get(expr);
+    Shared known = shared.get(expr);
     if (known != null) {
+      if (!known.remembered && remembered < MAX_REMEMBERING) {
+        known.remembered = true;
+        remembered++;
+      }
       return known;
     }
     Node node = build(expr);
     if (expr instanceof Expr.Constant || Functions.isVolatile(expr)) {
       return node;
     }
-    Node fast =
-        usesDictionaries && !(expr instanceof Expr.ColumnRef) ? overDictionary(expr, node) : node;
-    Node once = rows -> rows.once(fast);
-    shared.put(expr, once);
-    return once;
+    Shared first = new Shared(expr instanceof Expr.ColumnRef ? node : overDictionary(expr, node));
+    shared.put(expr, first);
+    return first;
   }
 
   private Node overDictionary(Expr expr, Node node) {
     Set<Expr.ColumnRef> columns = new HashSet<>();
     collectColumns(expr, columns);
-    if (columns.size() != 1) {
+    if (!usesDictionaries || columns.size() != 1 || remembered >= MAX_REMEMBERING) {
       return node;
     }
+    remembered++;
     return new DictionaryNode(
         columns.iterator().next().index(),
         node,
@@ -139,19 +160,19 @@ public final class Compiler {
                   .toList());
       return new CallNode(member, true, List.of(compile(value)), SqlType.BOOLEAN, context);
     }
-    Node operand = compile(value);
-    Node once = rows -> rows.once(operand);
+    if (Functions.isVolatile(value)) {
+      return compile(
+          Functions.call(
+              "= any",
+              List.of(
+                  value,
+                  new Expr.Special(
+                      Expr.Form.ARRAY, candidates, SqlType.arrayOf(value.type().unbounded())))));
+    }
     return new LogicNode(
         1,
         candidates.stream()
-            .<Node>map(
-                candidate ->
-                    new CallNode(
-                        Comparison.EQUAL,
-                        true,
-                        List.of(once, compile(candidate)),
-                        SqlType.BOOLEAN,
-                        context))
+            .map(candidate -> compile(Functions.call("=", List.of(value, candidate))))
             .toList());
   }
 

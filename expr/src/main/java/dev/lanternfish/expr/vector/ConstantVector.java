@@ -8,42 +8,28 @@ import java.util.Arrays;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One value for every row. Its arrays are filled once and shared by the batches that {@link
- * #resize} gives.
- */
+/** One value for every row. */
 public final class ConstantVector extends Vector {
-  private final Filled filled;
-
-  private static final class Filled {
-    final @Nullable Object value;
-    final Block single;
-    long[] longs = {};
-    @Nullable ByteRanges bytes;
-    @Nullable DecimalVector decimals;
-
-    Filled(SqlType type, @Nullable Object value) {
-      this.value = value;
-      this.single = Values.block(type, Collections.singletonList(value));
-    }
-  }
+  private final @Nullable Object value;
+  private final Vector single;
 
   public ConstantVector(SqlType type, @Nullable Object value, int size) {
-    this(type, size, new Filled(type, value));
+    this(value, Vector.of(type, Values.block(type, Collections.singletonList(value))), size);
   }
 
-  private ConstantVector(SqlType type, int size, Filled filled) {
-    super(type, size);
-    this.filled = filled;
+  private ConstantVector(@Nullable Object value, Vector single, int size) {
+    super(single.type(), size);
+    this.value = value;
+    this.single = single;
   }
 
   public ConstantVector resize(int size) {
-    return new ConstantVector(type(), size, filled);
+    return new ConstantVector(value, single, size);
   }
 
   @Override
   public boolean @Nullable [] nulls() {
-    if (filled.value != null) {
+    if (value != null) {
       return null;
     }
     boolean[] nulls = new boolean[size()];
@@ -53,7 +39,7 @@ public final class ConstantVector extends Vector {
 
   @Override
   public @Nullable Object get(int row) {
-    return filled.value;
+    return value;
   }
 
   @Override
@@ -63,33 +49,28 @@ public final class ConstantVector extends Vector {
 
   @Override
   public Block toBlock() {
-    return RunLengthEncodedBlock.create(filled.single, size());
+    return RunLengthEncodedBlock.create(single.toBlock(), size());
   }
 
   @Override
   public long[] longs() {
-    if (filled.longs.length < size()) {
-      filled.longs = super.longs();
-    }
-    return filled.longs;
-  }
-
-  @Override
-  public ByteRanges bytes() {
-    if (filled.bytes == null || filled.bytes.starts().length < size()) {
-      filled.bytes = super.bytes();
-    }
-    return filled.bytes;
+    return repeat(single.longs()[0]);
   }
 
   @Override
   public @Nullable DecimalVector decimals() {
-    if (filled.decimals == null || filled.decimals.size() < size()) {
-      filled.decimals = super.decimals();
+    DecimalVector one = single.decimals();
+    if (one == null) {
+      return null;
     }
-    DecimalVector all = filled.decimals;
-    return all == null
-        ? null
-        : new DecimalVector(type(), size(), all.unscaled(), all.scales(), all.nulls());
+    short[] scales = new short[size()];
+    Arrays.fill(scales, one.scales()[0]);
+    return new DecimalVector(type(), size(), repeat(one.unscaled()[0]), scales, nulls());
+  }
+
+  private long[] repeat(long bits) {
+    long[] values = new long[size()];
+    Arrays.fill(values, bits);
+    return values;
   }
 }
