@@ -9,6 +9,11 @@
   <artifactId>lanternfish-acceptance</artifactId>
   <description>Tests of whole clusters through real clients</description>
 
+  <properties>
+    <!-- Each test class runs a cluster, so one class runs at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.lanternfish</groupId>
@@ -32,6 +37,12 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,9 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "cluster",
@@ -28,6 +31,12 @@ final class ClusterCommand {
   private abstract static class InDirectory implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "The cluster's directory.")
     Path dir;
+
+    @Spec CommandSpec spec;
+
+    PrintWriter out() {
+      return spec.commandLine().getOut();
+    }
   }
 
   @Command(
@@ -76,10 +85,11 @@ final class ClusterCommand {
               requireNonNullElse(workerMemory, last.workerMemory()),
               requireNonNullElse(coordinatorMemory, last.coordinatorMemory())));
       NodeStatus first = cluster.nodes().getFirst().status();
-      System.out.printf(
-          "SQL is served on 127.0.0.1:%d. Connect with:  . %s && psql%n",
-          first.sqlPort(), dir.toAbsolutePath().normalize().resolve("env"));
-      System.out.printf("The console is at http://127.0.0.1:%d%n", first.httpPort());
+      out()
+          .printf(
+              "SQL is served on 127.0.0.1:%d. Connect with:  . %s && psql%n",
+              first.sqlPort(), dir.toAbsolutePath().normalize().resolve("env"));
+      out().printf("The console is at http://127.0.0.1:%d%n", first.httpPort());
       return 0;
     }
   }
@@ -98,18 +108,19 @@ final class ClusterCommand {
         nodes.add(node.status());
       }
       if (json) {
-        System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(nodes));
+        out().println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(nodes));
         return 0;
       }
-      System.out.printf(ROW, "name", "state", "pid", "sql_port", "http_port");
+      out().printf(ROW, "name", "state", "pid", "sql_port", "http_port");
       for (NodeStatus node : nodes) {
-        System.out.printf(
-            ROW,
-            node.name(),
-            node.up() ? "up" : "down",
-            Objects.toString(node.pid(), ""),
-            Objects.toString(node.sqlPort(), ""),
-            Objects.toString(node.httpPort(), ""));
+        out()
+            .printf(
+                ROW,
+                node.name(),
+                node.up() ? "up" : "down",
+                Objects.toString(node.pid(), ""),
+                Objects.toString(node.sqlPort(), ""),
+                Objects.toString(node.httpPort(), ""));
       }
       return 0;
     }

@@ -44,7 +44,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final Duration DRAIN_LIMIT = Duration.ofMinutes(1);
+
+  /** Within the 30 s that process managers commonly allow. What is left then is replayed. */
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(25);
 
   private final Closer services = Closer.create();
   private final NodeMetrics metrics = new NodeMetrics();

@@ -89,11 +89,12 @@ final class Rig implements AutoCloseable {
 
   /** Connects as the administrator to the first coordinator that is up. */
   Sql connect() throws SQLException {
-    return connect("admin", password);
+    return new Sql(DriverManager.getConnection(url, "admin", password));
   }
 
+  /** Connects to any coordinator that is up. */
   Sql connect(String user, String userPassword) throws SQLException {
-    return new Sql(DriverManager.getConnection(url, user, userPassword));
+    return new Sql(DriverManager.getConnection(url + "?loadBalanceHosts=true", user, userPassword));
   }
 
   LocalCluster cluster() {

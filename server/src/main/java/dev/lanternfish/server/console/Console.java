@@ -14,6 +14,7 @@ public final class Console implements Function<Request, Response> {
   private static final String API = "/api/";
 
   private final ConsoleApi api;
+  private final IcebergEndpoint iceberg;
   private final Map<String, Response> files =
       Map.of(
           "/", file("index.html", "text/html; charset=utf-8"),
@@ -25,6 +26,7 @@ public final class Console implements Function<Request, Response> {
 
   public Console(Coordinator coordinator, GatewayHistory history) {
     api = new ConsoleApi(coordinator, history);
+    iceberg = new IcebergEndpoint(coordinator);
   }
 
   @Override
@@ -35,6 +37,9 @@ public final class Console implements Function<Request, Response> {
     }
     if (request.path().startsWith(API) && request.method().equals("POST")) {
       return api.handle(request.path().substring(API.length()), request);
+    }
+    if (request.path().startsWith(IcebergEndpoint.ROOT + "/")) {
+      return iceberg.handle(request);
     }
     return files.getOrDefault(request.path(), Response.NOT_FOUND);
   }

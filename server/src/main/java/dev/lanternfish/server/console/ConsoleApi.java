@@ -127,7 +127,7 @@ final class ConsoleApi {
   }
 
   private Rows inspect(String user, String sql, String... parameters) {
-    return rows(coordinator.query(user, sql, MAX_ROWS, parameters));
+    return rows(coordinator.inspect(user, sql, parameters));
   }
 
   private Response run(String user, String sql) {

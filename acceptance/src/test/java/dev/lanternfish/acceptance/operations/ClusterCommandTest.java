@@ -1,0 +1,99 @@
+package dev.lanternfish.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cli.Main;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.ClusterShape;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cli.local.ScratchCluster;
+import dev.lanternfish.core.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterCommandTest {
+  @AutoClose private final ScratchCluster scratch = new ScratchCluster();
+  private final StringWriter printed = new StringWriter();
+
+  ClusterCommandTest() throws IOException {}
+
+  @Test
+  void upStartsOnlyWhatIsDownAndDownKeepsTheData() throws Exception {
+    int port = ClusterShape.onFreePorts(scratch.dir(), 2, 1).port();
+    assertThat(cluster("up", "--workers=2", "--port=" + port)).isZero();
+    assertThat(Files.getPosixFilePermissions(scratch.dir().resolve("env")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    try (Sql sql = new Sql(scratch.cluster().connect(0))) {
+      sql.run("CREATE TABLE kept AS SELECT 42 AS answer");
+    }
+    List<LocalNode> nodes = scratch.cluster().nodes();
+    Long survivor = nodes.get(1).status().pid();
+    nodes.get(2).kill();
+
+    assertThat(cluster("status", "--json")).isZero();
+    var status = Json.MAPPER.readTree(printed.toString());
+    assertThat(status.findValuesAsText("up")).containsExactly("true", "true", "false");
+    assertThat(status.findValuesAsText("sql_port"))
+        .containsExactly(Integer.toString(port), "null", "null");
+
+    assertThat(cluster("up")).isZero();
+    assertThat(nodes.get(1).status().pid()).isEqualTo(survivor);
+    assertThat(nodes.get(2).status().up()).isTrue();
+
+    assertThat(cluster("down")).isZero();
+    assertThat(nodes).allSatisfy(node -> assertThat(node.status().up()).isFalse());
+    assertThat(cluster("up")).isZero();
+    try (Sql sql = new Sql(scratch.cluster().connect(0))) {
+      assertThat(sql.number("SELECT answer FROM kept")).isEqualTo(42);
+    }
+  }
+
+  @Test
+  void aTakenPortIsNamedAndLeavesNothingRunning() throws Exception {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(cluster("up", "--workers=1", "--port=" + taken.getLocalPort())).isOne();
+
+      assertThat(printed.toString()).contains(":" + taken.getLocalPort(), "already in use");
+      assertThat(scratch.cluster().nodes())
+          .allSatisfy(node -> assertThat(node.status().up()).isFalse());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--workers=0, at least one worker",
+    "--worker-memory=lots, not a size",
+    "--worker-memory=1m, at least 768m",
+    "--port=70000, not a usable port",
+    "--wrokers=2, Unknown option"
+  })
+  void aBadOptionIsNamedAndChangesNothing(String option, String cause) {
+    assertThat(cluster("up", option)).isNotZero();
+
+    assertThat(printed.toString()).contains(cause);
+    assertThat(scratch.dir()).isEmptyDirectory();
+  }
+
+  private int cluster(String... arguments) {
+    printed.getBuffer().setLength(0);
+    PrintWriter out = new PrintWriter(printed, true);
+    return Main.commandLine(new Main())
+        .setOut(out)
+        .setErr(out)
+        .execute(
+            Stream.of(List.of("cluster"), List.of(arguments), List.of("--dir=" + scratch.dir()))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lanternfish.acceptance.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.tickets.Tickets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs each page's SQL examples, in order, on a fresh cluster. */
+class ManualTest {
+  private static final Path HOME = Path.of(System.getProperty("lanternfish.home"));
+  private static final Pattern EXAMPLE =
+      Pattern.compile("^```sql\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
+
+  static List<String> pages() throws IOException {
+    List<String> pages = new ArrayList<>();
+    try (Stream<Path> docs = Files.list(HOME.resolve("docs"))) {
+      for (Path page :
+          Stream.concat(Stream.of(HOME.resolve("README.md")), docs.sorted()).toList()) {
+        if (page.toString().endsWith(".md") && !examples(page).isEmpty()) {
+          pages.add(HOME.relativize(page).toString());
+        }
+      }
+    }
+    return pages;
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("pages")
+  void examplesRun(String page) throws Exception {
+    String script = examples(HOME.resolve(page));
+    try (TestCluster cluster = TestCluster.start(1, 1);
+        Sql sql = cluster.connect()) {
+      Path data = cluster.dir().resolve("data");
+      String files =
+          OvernightJob.writeFiles(
+              Tickets.of(600, 1, 3, Tickets.Placement.NATURAL), data.resolve("tickets"));
+      if (!script.contains("CREATE TABLE tickets ")) {
+        OvernightJob.load(sql, files);
+      }
+      if (!script.contains("CREATE GATEWAY main ")) {
+        cluster.withModels(1000);
+      }
+      String local =
+          script
+              .replaceAll("url = '[^']*'", "url = '" + cluster.gateway().url() + "'")
+              .replace("'/data/", "'" + data + "/");
+      Path file = Files.writeString(cluster.dir().resolve("examples.sql"), local);
+
+      ProcessBuilder psql =
+          new ProcessBuilder(
+                  TestCluster.tool("psql").toString(),
+                  "-X",
+                  "-b",
+                  "-v",
+                  "ON_ERROR_STOP=1",
+                  "-f",
+                  file.toString())
+              .directory(cluster.dir().toFile())
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+      psql.environment().putAll(cluster.nodes().clientEnvironment(0));
+      Process run = psql.start();
+      String errors = new String(run.getErrorStream().readAllBytes(), UTF_8);
+
+      assertThat(run.waitFor()).as("%s: %s", page, errors).isZero();
+    }
+  }
+
+  private static String examples(Path page) throws IOException {
+    return EXAMPLE
+        .matcher(Files.readString(page))
+        .results()
+        .map(example -> example.group(1))
+        .collect(joining("\n"));
+  }
+}
