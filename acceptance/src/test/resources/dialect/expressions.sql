@@ -8,6 +8,8 @@ SELECT id::text, 1::int8, CAST(price AS float), (id), CASE WHEN true THEN 1 END,
 SELECT date '2027-01-04', timestamp '2027-01-04 01:02:03.5', timestamp with time zone '2027-01-04 01:00+02', time '01:02', interval '1 month 2 days', interval '3' day, double precision '1.5', char 'abc', varchar(2) 'abc', pg_catalog.int4 '7'
 SELECT 'abc'::char, 'ab'::character(4), 'abcdef'::character varying(3), 1.239::decimal(5, 2), 2.5::integer, '1'::float(10), '{1}'::int[], '{a}'::varchar ARRAY, '1 day'::interval, '2027-01-01 00:00:00.6'::timestamp(0)
 SELECT pg_typeof(1 + 1.0)::text, pg_typeof(status)::text, date(created_at), text(id) FROM tickets
+SELECT 1_000, 1_0.5_0, 1.e1, 00012, current_timestamp(0) = now()::timestamptz(0)
+SELECT 1__0
 SELECT 1 +
 SELECT 1 = 2 = 3
 SELECT 1x

@@ -152,3 +152,4 @@ SELECT (information_schema._pg_expandarray(tags)).n, (information_schema._pg_exp
 -- Whole rows
 SELECT row_to_json(t), to_jsonb(t.*), (t).id FROM tickets t
 SELECT jsonb_agg(a ORDER BY name) FROM agents a
+SELECT count(DISTINCT (agent, status)), count(DISTINCT (price, body)), count((agent, NULL)) FROM tickets

@@ -1,27 +1,27 @@
 package dev.lanternfish.pgwire;
-import java.util.Arrays;
+
+import com.google.common.collect.AbstractIterator;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.BinaryFormat;
 import io.netty.buffer.ByteBuf;
-import dev.lanternfish.core.type.Column;
+import io.netty.buffer.Unpooled;
+import io.trino.spi.Page;
+import io.trino.spi.PageBuilder;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import io.trino.spi.Page;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.SqlType;
-import io.netty.buffer.Unpooled;
-import dev.lanternfish.core.type.Values;
-import java.time.ZoneOffset;
 
-import com.google.common.collect.AbstractIterator;
-
-import io.trino.spi.PageBuilder;
 /** COPY's binary format, whose rows are laid out as those of a binary result. */
 public final class BinaryCopy {
   private static final byte[] SIGNATURE = {'P', 'G', 'C', 'O', 'P', 'Y', '\n', -1, '\r', '\n', 0};
@@ -30,7 +30,8 @@ public final class BinaryCopy {
   private BinaryCopy() {}
 
   /** Writes each row with one call, and returns their count. */
-  public static long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException {
+  public static long write(List<Column> columns, Iterator<Page> pages, OutputStream out)
+      throws IOException {
     var encoder = new RowEncoder(new RowShape(columns, List.of(Format.BINARY)), ZoneOffset.UTC);
     // No flags and no header extension.
     ByteBuf row = Unpooled.buffer().writeBytes(SIGNATURE).writeInt(0).writeInt(0);
@@ -123,7 +124,8 @@ public final class BinaryCopy {
     }
 
     private SqlException malformed(String cause) {
-      return new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "binary COPY, row " + row + ": " + cause);
+      return new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT, "binary COPY, row " + row + ": " + cause);
     }
   }
 }

@@ -10,7 +10,7 @@ final class CopyInStream extends InputStream {
   private final Inbox inbox;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private boolean done;
- private volatile boolean closed;
+  private volatile boolean closed;
 
   CopyInStream(Inbox inbox) {
     this.inbox = inbox;
@@ -34,7 +34,9 @@ final class CopyInStream extends InputStream {
     return count;
   }
 
-  /** A thread still reading after the statement has failed must not take the client's next query. */
+  /**
+   * A thread still reading after the statement has failed must not take the client's next query.
+   */
   @Override
   public void close() {
     closed = true;
@@ -53,7 +55,7 @@ final class CopyInStream extends InputStream {
         // Clients send Flush and Sync before they know that the statement is a COPY.
         case 'H', 'S' -> {}
         case 'X' -> throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin was cut off");
- default ->
+        default ->
             throw new SqlException(
                 SqlState.PROTOCOL_VIOLATION,
                 "unexpected message type '" + message.type() + "' during COPY from stdin");

@@ -1,14 +1,15 @@
 package dev.lanternfish.pgwire;
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import java.nio.ByteBuffer;
-import java.io.DataInputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Queue;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a connection's messages ahead of the session. The socket is thus read while a statement
@@ -34,7 +35,9 @@ final class Inbox implements AutoCloseable {
     return take(() -> false);
   }
 
-  /** As {@link #take()}, but gives a Terminate once withdrawn. Call {@link #wake} when that is so. */
+  /**
+   * As {@link #take()}, but gives a Terminate once withdrawn. Call {@link #wake} when that is so.
+   */
   synchronized Message take(BooleanSupplier withdrawn) {
     awaitUntil(() -> ended || !messages.isEmpty() || withdrawn.getAsBoolean());
     Message message = withdrawn.getAsBoolean() ? null : messages.poll();
@@ -96,7 +99,8 @@ final class Inbox implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new SqlException(SqlState.QUERY_CANCELED, "interrupted while reading from the client", e);
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "interrupted while reading from the client", e);
     }
   }
 

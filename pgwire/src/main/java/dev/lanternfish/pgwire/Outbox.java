@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SyntaxException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -59,9 +60,13 @@ final class Outbox {
   }
 
   void error(String severity, SqlException failure) {
-    String routine =
-        failure instanceof StaleStatementException ? StaleStatementException.ROUTINE : "";
-    report('E', severity, failure.state(), String.valueOf(failure.getMessage()), routine);
+    String field =
+        switch (failure) {
+          case StaleStatementException _ -> "R" + StaleStatementException.ROUTINE;
+          case SyntaxException syntax -> "P" + syntax.position();
+          default -> "";
+        };
+    report('E', severity, failure.state(), String.valueOf(failure.getMessage()), field);
   }
 
   void fatal(SqlException failure) {
@@ -69,12 +74,12 @@ final class Outbox {
     flush();
   }
 
-  private void report(char type, String severity, SqlState state, String message, String routine) {
+  private void report(char type, String severity, SqlState state, String message, String field) {
     begin(type);
     List.of("S" + severity, "V" + severity, "C" + state.code(), "M" + message)
         .forEach(this::string);
-    if (!routine.isEmpty()) {
-      string("R" + routine);
+    if (!field.isEmpty()) {
+      string(field);
     }
     string("");
     end();

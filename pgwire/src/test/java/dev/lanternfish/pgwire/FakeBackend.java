@@ -1,26 +1,28 @@
 package dev.lanternfish.pgwire;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.BlockingQueue;
-import dev.lanternfish.core.type.Column;
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.lanternfish.core.expr.Expr;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
-import java.util.Map;
-import java.util.Optional;
-import dev.lanternfish.expr.Signature;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.Signature;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Understands a few fixed statements, and records what the protocol server asks of it. */
 final class FakeBackend implements Backend {
@@ -75,7 +77,9 @@ final class FakeBackend implements Backend {
           name,
           new Signature(
               types,
-              sql.startsWith("SELECT") ? Optional.of(types.isEmpty() ? NUMBERS : echoed) : Optional.empty()));
+              sql.startsWith("SELECT")
+                  ? Optional.of(types.isEmpty() ? NUMBERS : echoed)
+                  : Optional.empty()));
     }
 
     @Override
@@ -84,7 +88,8 @@ final class FakeBackend implements Backend {
     }
 
     @Override
-    public void bind(String portal, String statement, List<Expr.Constant> values, List<Format> formats) {
+    public void bind(
+        String portal, String statement, List<Expr.Constant> values, List<Format> formats) {
       bound = texts.get(statement);
       parameters = values;
       shape = signatures.get(statement).columns().map(columns -> new RowShape(columns, formats));
@@ -125,7 +130,10 @@ final class FakeBackend implements Backend {
 
     private void send(List<?> row) {
       RowShape rows = shape.orElse(RowShape.text(NUMBERS));
-      client.rows(rows, Values.page(Lists.transform(rows.columns(), Column::type), List.of(row)), timeZone());
+      client.rows(
+          rows,
+          Values.page(Lists.transform(rows.columns(), Column::type), List.of(row)),
+          timeZone());
     }
 
     private String readCopy() {

@@ -1,38 +1,40 @@
 package dev.lanternfish.pgwire;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.sql.DriverManager;
-import java.time.Duration;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import javax.net.ssl.SSLContext;
-import java.net.Socket;
-import dev.lanternfish.core.SqlException;
-import java.io.StringReader;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.core.SqlException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Types;
-import org.postgresql.core.QueryExecutorBase;
-import org.postgresql.core.PGStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+
 @Timeout(60)
 class PgServerTest {
   private static final SSLContext TLS = ServerTls.selfSigned();
@@ -61,7 +63,13 @@ class PgServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sslmode=require", "sslmode=disable", "prepareThreshold=-1", "protocolVersion=3.2"})
+  @ValueSource(
+      strings = {
+        "sslmode=require",
+        "sslmode=disable",
+        "prepareThreshold=-1",
+        "protocolVersion=3.2"
+      })
   void returnsParametersAsTheyWereSent(String options) throws SQLException {
     try (var connection = connect(options);
         var echo = connection.prepareStatement("SELECT ?, ?, ?, ?")) {
@@ -73,7 +81,9 @@ class PgServerTest {
         echo.setNull(4, Types.DOUBLE);
         try (ResultSet row = echo.executeQuery()) {
           assertThat(row.next()).isTrue();
-          assertThat(Arrays.asList(row.getObject(1), row.getObject(2), row.getObject(3), row.getObject(4)))
+          assertThat(
+                  Arrays.asList(
+                      row.getObject(1), row.getObject(2), row.getObject(3), row.getObject(4)))
               .containsExactly(run, "naïve 🐟", new BigDecimal("-12.50"), null);
         }
       }
@@ -92,10 +102,13 @@ class PgServerTest {
   void skipsTheRestOfABatchAfterAnError() throws SQLException {
     try (var connection = connect("");
         var statement = connection.createStatement()) {
-      assertThatThrownBy(() -> statement.execute("FAIL; SKIPPED")).hasFieldOrPropertyWithValue("SQLState", "22012");
+      assertThatThrownBy(() -> statement.execute("FAIL; SKIPPED"))
+          .hasFieldOrPropertyWithValue("SQLState", "22012");
       statement.execute("NOTICE");
       assertThat((Throwable) statement.getWarnings()).hasMessage("hello");
-      assertThat(backend.events).containsSubsequence("FAIL", "failed", "NOTICE").doesNotContain(" SKIPPED");
+      assertThat(backend.events)
+          .containsSubsequence("FAIL", "failed", "NOTICE")
+          .doesNotContain(" SKIPPED");
     }
   }
 
@@ -113,7 +126,8 @@ class PgServerTest {
   void cancelsOnRequest() throws SQLException {
     try (var connection = connect("");
         var statement = connection.createStatement()) {
-      var waiting = CompletableFuture.supplyAsync(() -> catchThrowable(() -> statement.execute("WAIT")));
+      var waiting =
+          CompletableFuture.supplyAsync(() -> catchThrowable(() -> statement.execute("WAIT")));
       await().until(() -> backend.events.contains("WAIT"));
       statement.cancel();
       assertThat(waiting.join()).hasFieldOrPropertyWithValue("SQLState", "57014");
@@ -123,7 +137,9 @@ class PgServerTest {
   @Test
   void noticesAClientThatVanishesDuringAStatement() throws SQLException {
     var connection = connect("");
-    var _ = CompletableFuture.supplyAsync(() -> catchThrowable(() -> connection.createStatement().execute("WAIT")));
+    var _ =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> connection.createStatement().execute("WAIT")));
     await().until(() -> backend.events.contains("WAIT"));
     connection.abort(Runnable::run);
     await().until(() -> backend.events.contains("closed"));
@@ -137,7 +153,10 @@ class PgServerTest {
     await()
         .pollInterval(Duration.ofMillis(500))
         .atMost(Duration.ofSeconds(40))
-        .until(() -> backend.rowsSent.get() > 0 && last.getAndSet(backend.rowsSent.get()) == backend.rowsSent.get());
+        .until(
+            () ->
+                backend.rowsSent.get() > 0
+                    && last.getAndSet(backend.rowsSent.get()) == backend.rowsSent.get());
     connection.abort(Runnable::run);
     await().until(() -> backend.events.contains("closed"));
   }
@@ -184,10 +203,16 @@ class PgServerTest {
   }
 
   /** Writes a message behind the driver's back, claiming {@code extra} more bytes than it has. */
-  private static void send(Connection connection, char type, byte[] body, int extra) throws Exception {
+  private static void send(Connection connection, char type, byte[] body, int extra)
+      throws Exception {
     socket(connection)
         .getOutputStream()
-        .write(ByteBuffer.allocate(5 + body.length).put((byte) type).putInt(4 + body.length + extra).put(body).array());
+        .write(
+            ByteBuffer.allocate(5 + body.length)
+                .put((byte) type)
+                .putInt(4 + body.length + extra)
+                .put(body)
+                .array());
   }
 
   private static Socket socket(Connection connection) throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SyntaxException;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
@@ -105,6 +106,12 @@ class SqlParserTest {
         .hasMessage(message)
         .extracting(error -> error.state().code())
         .isEqualTo(state);
+  }
+
+  @Test
+  void pointsAtTheErrorInCharacters() {
+    assertThat(((SyntaxException) failure("SELECT '🐟' FROM WHERE")).position()).isEqualTo(17);
+    assertThat(((SyntaxException) failure("SELECT /* */ 'open")).position()).isEqualTo(14);
   }
 
   @Test

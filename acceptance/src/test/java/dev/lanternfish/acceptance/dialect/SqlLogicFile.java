@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.dialect;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -52,16 +51,27 @@ final class SqlLogicFile {
       if (operation instanceof SltSqlStatement statement) {
         if (statement.shouldPass
             && !statement.statement.matches("(?s)\\s*(CREATE|DROP) (UNIQUE )?INDEX.*")) {
-          pending.add(statement.statement.replace(" PRIMARY KEY", ""));
+          add(pending, statement.statement.replace(" PRIMARY KEY", "").strip());
         }
       } else if (results.size() < queries && seen++ % stride == 0) {
-        // One transaction for many statements saves a commit for each.
-        Lists.partition(pending, 200).forEach(batch -> both.setUp(String.join(";", batch)));
+        pending.forEach(both::setUp);
         pending.clear();
         results.add(judge((SqlTestQuery) operation, both));
       }
     }
     return results;
+  }
+
+  /** Joins single-row INSERTs into one, or a table of 1,000 rows would have 1,000 files. */
+  private static void add(List<String> pending, String sql) {
+    int values = sql.indexOf("VALUES");
+    if (values > 0
+        && !pending.isEmpty()
+        && pending.getLast().startsWith(sql.substring(0, values + 1))) {
+      pending.add(pending.removeLast() + "," + sql.substring(values + "VALUES".length()));
+    } else {
+      pending.add(sql);
+    }
   }
 
   private static Result judge(SqlTestQuery query, SideBySide both) {

@@ -20,7 +20,7 @@ final class CommonTable {
   private final Scope scope;
   private final boolean isVolatile;
   private final boolean arbitrary;
- private final int height;
+  private final int height;
   private @Nullable Output unused;
 
   /** Binds the first copy at once, which reports the query's errors even if nothing reads it. */
@@ -66,7 +66,7 @@ final class CommonTable {
 
   private Output use() {
     scope.findings().reach(height);
- Output first = unused;
+    Output first = unused;
     unused = null;
     if (isVolatile) {
       scope.findings().noteVolatileCall();

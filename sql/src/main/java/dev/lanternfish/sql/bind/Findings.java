@@ -19,7 +19,7 @@ final class Findings {
   private final Set<String> unsteadyCtes;
   private boolean expandsArrays;
   private int depth;
- private int deepest;
+  private int deepest;
   private long terms;
   private int sources;
   private int volatileCalls;
@@ -32,7 +32,7 @@ final class Findings {
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
     depth++;
- reach(0);
+    reach(0);
     countTerms(1);
     T result = step.get();
     depth--;

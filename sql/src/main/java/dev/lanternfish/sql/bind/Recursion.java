@@ -69,7 +69,7 @@ final class Recursion {
           "a recursive query with a volatile function, or with UNION and a window or LIMIT");
     }
     // Inside an expression, the planner copies every round again to remove the correlation.
- int rounds = scope.outer() != null ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
+    int rounds = scope.outer() != null ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
     List<Output> parts = new ArrayList<>(List.of(first, fitted(second, first)));
     IntStream.rangeClosed(2, rounds).forEach(number -> parts.add(round(number)));
     return Optional.of(union(Rel.SetKind.UNION_ALL, List.of(union(kind, parts), overflow(rounds))));
@@ -138,7 +138,10 @@ final class Recursion {
     Rel counted = new Rel.Aggregate(extra.rel(), List.of(), List.of(Grouping.countRows(count)));
     Term any = Terms.compare(">", count, Terms.bigint(0));
     Function<SqlType, Term> failure =
-        type -> Terms.choose(List.of(any, Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type)), Terms.nullOf(type));
+        type ->
+            Terms.choose(
+                List.of(any, Terms.failure(SqlState.FEATURE_NOT_SUPPORTED, message, type)),
+                Terms.nullOf(type));
     return extra
         .over(new Rel.Filter(counted, failure.apply(SqlType.BOOLEAN)))
         .withValues(Terms.types(extra.values()).stream().map(failure).toList());

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.plan.logical.Rel;
@@ -9,6 +10,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +22,11 @@ final class RowBinder {
 
   private static final Set<String> TO_JSON = Set.of("to_json", "to_jsonb", "json_agg", "jsonb_agg");
 
+  /** Kinds whose equal values may print differently, as 1.0 and 1.00 do. */
+  private static final Set<Kind> MANY_SPELLINGS =
+      EnumSet.of(
+          Kind.NUMERIC, Kind.REAL, Kind.DOUBLE, Kind.INTERVAL, Kind.JSON, Kind.JSONB, Kind.ARRAY);
+
   private final Scope scope;
   private final Typing typing;
 
@@ -28,13 +35,34 @@ final class RowBinder {
     this.typing = scope.typing();
   }
 
-  /** A function's arguments. Those that make JSON take a table's whole row as an object. */
+  /**
+   * A function's arguments. Those that make JSON take a table's whole row, and count takes a row of
+   * values.
+   */
   List<Term> arguments(String function, List<Expression> written) {
+    if (function.equals("count")
+        && written.size() == 1
+        && written.getFirst() instanceof Expression.Row row) {
+      return List.of(identity(scope.bindAll(row.fields())));
+    }
     Optional<List<Field>> row =
         TO_JSON.contains(function) && written.size() == 1
             ? scope.wholeRow(written.getFirst())
             : Optional.empty();
     return row.map(fields -> List.of(json(fields))).orElseGet(() -> scope.bindAll(written));
+  }
+
+  /** A text that is never NULL, and equal for two rows exactly if the rows are not distinct. */
+  private Term identity(List<Term> fields) {
+    for (SqlType type : Terms.types(fields)) {
+      if (MANY_SPELLINGS.contains(type.kind()) && type.precision() == SqlType.UNBOUNDED) {
+        throw SqlException.unsupported("counting rows that have a field of type " + type);
+      }
+    }
+    return typing.cast(
+        typing.call("json_build_array", fields.toArray(Term[]::new)),
+        SqlType.TEXT,
+        CastContext.EXPLICIT);
   }
 
   private Term json(List<Field> fields) {
@@ -56,7 +84,9 @@ final class RowBinder {
 
   /** {@code (table).column} or {@code (set_function(...)).column}. */
   Term field(Expression.FieldOf access) {
-    if (access.operand() instanceof Call call && call.name().equals(EXPAND_ARRAY) && access.name().matches("[xn]")) {
+    if (access.operand() instanceof Call call
+        && call.name().equals(EXPAND_ARRAY)
+        && access.name().matches("[xn]")) {
       return expandArray(call, access.name());
     }
     if (access.operand() instanceof Call call && FunctionTableBinder.returnsSet(call)) {

@@ -63,9 +63,10 @@ record StoredRows(Target target, Source source, List<Term> values, Variable file
   static Query countByFile(Rel changed, Term file) {
     Assignment key = Assignment.of("file", file);
     Variable rows = new Variable("rows", SqlType.BIGINT);
-    
+
     return new Query(
-        new Rel.Aggregate(changed, List.of(key), List.of(Grouping.countRows(rows))), List.of(key.variable(), rows));
+        new Rel.Aggregate(changed, List.of(key), List.of(Grouping.countRows(rows))),
+        List.of(key.variable(), rows));
   }
 
   /**

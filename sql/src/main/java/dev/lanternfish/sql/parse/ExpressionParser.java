@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.parse;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.parse.Token.Type;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.SortItem;
@@ -218,7 +219,11 @@ final class ExpressionParser {
                   ? new Expression.QuantifiedQuery("=", left, false, queries.parenthesizedQuery())
                   : new Expression.InList(left, tokens.parenthesized(this::expressions)));
       case "similar" -> {
-        tokens.expect("to");
+        if (!tokens.accept("to")) {
+          throw tokens.at(Type.STRING)
+              ? SqlException.unsupported("SUBSTRING ... SIMILAR")
+              : tokens.syntaxError();
+        }
         List<Expression> arguments = new ArrayList<>(List.of(tighterThan(Precedence.PATTERN)));
         if (tokens.accept("escape")) {
           arguments.add(tighterThan(Precedence.PATTERN));

@@ -2,7 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SyntaxException;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.parse.Token.Type;
 import java.nio.charset.StandardCharsets;
@@ -15,8 +15,9 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final int MAX_NAME_BYTES = 63;
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
+  private static final String DIGITS = "\\d++(?:_\\d++)*+";
   private static final Pattern NUMBER =
-      Pattern.compile("(\\d++\\.?+\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
+      Pattern.compile("(D(\\.(D)?+)?+|\\.D)([eE][+-]?D)?".replace("D", DIGITS));
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d++");
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$([\\p{L}_][\\p{L}\\d_]*+)?\\$");
 
@@ -26,6 +27,9 @@ final class Lexer {
   private final String sql;
   private final Matcher matcher;
   private int position;
+
+  /** Where the token or comment being read began. */
+  private int start;
 
   private Lexer(String sql) {
     this.sql = sql;
@@ -46,17 +50,16 @@ final class Lexer {
   }
 
   private Token next() {
-    int start = position;
     char first = sql.charAt(position);
     if (first == '\'') {
-      return token(Type.STRING, string(false), start);
+      return token(Type.STRING, string(false));
     }
     if (first == '"') {
       String name = quoted('"', false, "quoted identifier");
       if (name.isEmpty()) {
         throw error("zero-length delimited identifier");
       }
-      return token(Type.QUOTED_NAME, truncate(name), start);
+      return token(Type.QUOTED_NAME, truncate(name));
     }
     if (startsWord(first)) {
       return wordOrPrefixedString();
@@ -65,26 +68,28 @@ final class Lexer {
       return operator();
     }
     if (first == '$' && consume(DOLLAR_QUOTE)) {
-      return dollarQuoted(start);
+      return dollarQuoted();
     }
     if (first == '$' ? consume(PARAMETER) : (isDigit(first) || first == '.') && consume(NUMBER)) {
+      if (matcher.group().equals("0") && "xXoObB".indexOf(peek()) >= 0) {
+        throw SqlException.unsupported("an integer literal in a base other than ten");
+      }
       if (startsWord(peek())) {
         throw error("trailing junk after numeric literal");
       }
-      return token(first == '$' ? Type.PARAMETER : Type.NUMBER, matcher.group(), start);
+      return token(first == '$' ? Type.PARAMETER : Type.NUMBER, matcher.group().replace("_", ""));
     }
     position += sql.startsWith("::", start) || sql.startsWith(":=", start) ? 2 : 1;
-    return token(Type.PUNCTUATION, sql.substring(start, position), start);
+    return token(Type.PUNCTUATION, sql.substring(start, position));
   }
 
   private Token wordOrPrefixedString() {
-    int start = position;
     while (startsWord(peek()) || isDigit(peek()) || peek() == '$') {
       position++;
     }
     String word = Ascii.toLowerCase(sql.substring(start, position));
     if (peek() == '\'' && (word.equals("e") || word.equals("n"))) {
-      return token(Type.STRING, string(word.equals("e")), start);
+      return token(Type.STRING, string(word.equals("e")));
     }
     if (peek() == '\'' && (word.equals("b") || word.equals("x"))) {
       throw SqlException.unsupported("a bit string");
@@ -92,11 +97,10 @@ final class Lexer {
     if (word.equals("u") && (sql.startsWith("&'", position) || sql.startsWith("&\"", position))) {
       throw SqlException.unsupported("U& quoting");
     }
-    return token(Type.WORD, truncate(word), start);
+    return token(Type.WORD, truncate(word));
   }
 
   private Token operator() {
-    int start = position;
     while (OPERATOR_CHARACTERS.indexOf(peek()) >= 0 && !atComment()) {
       position++;
       StatementLimits.check(position - start, MAX_NAME_BYTES, "characters in an operator");
@@ -109,13 +113,13 @@ final class Lexer {
     }
     String text = sql.substring(start, position);
     return switch (text) {
-      case "=>" -> token(Type.PUNCTUATION, text, start);
-      case "!=" -> token(Type.OPERATOR, "<>", start);
-      default -> token(Type.OPERATOR, text, start);
+      case "=>" -> token(Type.PUNCTUATION, text);
+      case "!=" -> token(Type.OPERATOR, "<>");
+      default -> token(Type.OPERATOR, text);
     };
   }
 
-  private Token dollarQuoted(int start) {
+  private Token dollarQuoted() {
     String tag = sql.substring(start, position);
     StatementLimits.check(tag.length(), MAX_NAME_BYTES, "characters in a dollar quote's tag");
     int end = sql.indexOf(tag, position);
@@ -124,7 +128,7 @@ final class Lexer {
     }
     String text = sql.substring(position, end);
     position = end + tag.length();
-    return token(Type.STRING, text, start);
+    return token(Type.STRING, text);
   }
 
   private String string(boolean escapes) {
@@ -157,6 +161,7 @@ final class Lexer {
 
   private void skipBlanks() {
     while (true) {
+      start = position;
       if (" \t\n\r\f".indexOf(peek()) >= 0) {
         position++;
       } else if (!atComment()) {
@@ -199,7 +204,7 @@ final class Lexer {
     return position < sql.length() ? sql.charAt(position) : '\0';
   }
 
-  private Token token(Type type, String text, int start) {
+  private Token token(Type type, String text) {
     return new Token(type, text, start, position);
   }
 
@@ -219,7 +224,7 @@ final class Lexer {
     return c >= '0' && c <= '9';
   }
 
-  private static SqlException error(String message) {
-    return new SqlException(SqlState.SYNTAX_ERROR, message);
+  private SqlException error(String message) {
+    return new SyntaxException(message, sql, start);
   }
 }

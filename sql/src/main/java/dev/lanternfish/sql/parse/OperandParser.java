@@ -8,6 +8,7 @@ import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,6 +24,18 @@ final class OperandParser {
           current_date current_time current_timestamp localtime localtimestamp current_user
           current_role session_user user current_schema current_catalog
           """);
+
+  /** The keywords that may be followed by a precision. */
+  private static final Map<String, String> CLOCK_TYPES =
+      Map.of(
+          "current_timestamp",
+          "timestamptz",
+          "localtimestamp",
+          "timestamp",
+          "localtime",
+          "time",
+          "current_time",
+          "timetz");
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
@@ -126,10 +139,12 @@ final class OperandParser {
     }
     if (tokens.peek().isIn(VALUE_KEYWORDS)) {
       String keyword = tokens.next().text();
-      if (tokens.at("(")) {
-        throw SqlException.unsupported(keyword + " with a precision");
-      }
-      return Expression.Call.of(keyword, List.of());
+      Expression value = Expression.Call.of(keyword, List.of());
+      String type = CLOCK_TYPES.get(keyword);
+      return type != null && tokens.at("(")
+          ? new Expression.Cast(
+              value, new TypeName(type, List.of(tokens.parenthesized(tokens::integer)), false))
+          : value;
     }
     return columnName();
   }

@@ -3,7 +3,7 @@ package dev.lanternfish.sql.parse;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SyntaxException;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.parse.Token.Type;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -213,12 +213,13 @@ final class Tokens {
   SqlException syntaxError() {
     Token token = peek();
     if (token.type() == Type.END) {
-      return new SqlException(SqlState.SYNTAX_ERROR, "syntax error at end of input");
+      return new SyntaxException("syntax error at end of input", sql, token.start());
     }
     // A string may be a password or a ticket's text.
     String near = token.type() == Type.STRING ? "'...'" : sql.substring(token.start(), token.end());
-    return new SqlException(
-        SqlState.SYNTAX_ERROR,
-        "syntax error at or near \"" + Ascii.truncate(near, MAX_QUOTED_CHARACTERS, "...") + "\"");
+    return new SyntaxException(
+        "syntax error at or near \"" + Ascii.truncate(near, MAX_QUOTED_CHARACTERS, "...") + "\"",
+        sql,
+        token.start());
   }
 }
