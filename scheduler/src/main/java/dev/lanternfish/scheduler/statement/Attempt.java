@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final long RESULT_BYTES = 256 << 10;
-  private static final long SPARING_TICK_MILLIS = 50;
+
   private static final long TICK_MILLIS = 200;
 
   final PageQueue result;
@@ -153,31 +153,22 @@ final class Attempt {
       return stages.get(fragment).splits.poll();
     }
     Split split = stage.nextSplit(placement);
-    if (split == null) {
+    if (split == null || stage.stage.kind == Stage.Kind.SPARING) {
       adjust();
     }
     return split;
   }
 
-  private void scheduleTick() {
-    synchronized (this) {
-      if (stopped || elastic.values().stream().allMatch(ElasticStage::seal)) {
-        return;
-      }
+  private synchronized void scheduleTick() {
+    if (stopped || elastic.values().stream().allMatch(ElasticStage::seal)) {
+      return;
     }
-    boolean sparing = stages.stream().anyMatch(stage -> stage.kind == Stage.Kind.SPARING);
-    statement
-        .scheduler
-        .host
-        .timer()
-        .schedule(this::tick, sparing ? SPARING_TICK_MILLIS : TICK_MILLIS, MILLISECONDS);
+
+    statement.scheduler.host.timer().schedule(this::tick, TICK_MILLIS, MILLISECONDS);
   }
 
-  private void tick() {
-    synchronized (this) {
-      elastic.values().forEach(ElasticStage::growIfAwaited);
-      adjust();
-    }
+  private synchronized void tick() {
+    adjust();
     scheduleTick();
   }
 
@@ -203,7 +194,7 @@ final class Attempt {
   }
 
   private void addTask(ElasticStage stage, Peer node) {
-    Placement placement = new Placement(statement, this, node, List.of(stage.stage.anotherTask()));
+    Placement placement = new Placement(statement, this, node, List.of(stage.anotherTask()));
     stage.adding(placement);
     prepare(placement, this::blameOrFail)
         .thenAcceptAsync(

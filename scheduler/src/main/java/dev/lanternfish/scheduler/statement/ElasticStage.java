@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class ElasticStage {
     /** Whether it may be given more splits. One that may not still waits for its stragglers. */
     boolean fed = true;
 
-    /** A sparing stage's first task, which leaves its worker free for a full one. */
+    /** One of a sparing stage's first tasks, which has one driver. A full one may join it later. */
     boolean scout;
   }
 
@@ -45,6 +46,7 @@ final class ElasticStage {
   private final Map<Peer, Long> refusedNanos = new HashMap<>();
   private final Map<Split, Integer> losses = new HashMap<>();
   private int allowedTasks;
+  private int splitsReadInVain;
   private boolean sealed;
 
   /**
@@ -72,6 +74,9 @@ final class ElasticStage {
     if (!reader.fed) {
       return null;
     }
+    if (reader.scout && !reader.splits.isEmpty()) {
+      onSplitRead();
+    }
     reader.splits.add(stage.splits.remove());
     return reader.splits.getLast();
   }
@@ -83,11 +88,19 @@ final class ElasticStage {
             >= PIECE_ROWS;
   }
 
-  /** Doubles a sparing stage if its reader is waiting for it. */
-  void growIfAwaited() {
+  /**
+   * A sparing stage grows when a whole split was read and its reader still waits. Slowness alone is
+   * no reason: where the store is slow because it is busy, more readers make it slower.
+   */
+  private void onSplitRead() {
     if (stage.kind == Stage.Kind.SPARING && outlet != null && outlet.isAwaited()) {
-      allowedTasks = Math.min(2 * allowedTasks, Short.MAX_VALUE);
+      allowedTasks = Math.min(allowedTasks + splitsReadInVain++, Short.MAX_VALUE);
     }
+  }
+
+  /** Whether new tasks should read one split at a time. */
+  private boolean isScouting() {
+    return stage.kind == Stage.Kind.SPARING && allowedTasks <= stage.size.tasks();
   }
 
   /** The workers that should each get one more task now. */
@@ -103,7 +116,7 @@ final class ElasticStage {
       if (reader.fed) {
         fed++;
         starting += reader.splits.isEmpty() ? 1 : 0;
-        if (!reader.scout) {
+        if (!reader.scout || isScouting()) {
           busy.add(entry.getKey().node);
         }
       }
@@ -120,8 +133,14 @@ final class ElasticStage {
         .toList();
   }
 
+  TaskSpec anotherTask() {
+    return stage.anotherTask(isScouting());
+  }
+
   void adding(Placement placement) {
-    readers.put(placement, new Reader());
+    Reader reader = new Reader();
+    reader.scout = isScouting();
+    readers.put(placement, reader);
     if (outlet != null) {
       outlet.addSender();
     }
@@ -137,7 +156,11 @@ final class ElasticStage {
   }
 
   void finished(Placement placement) {
-    readers.remove(placement);
+    Reader reader = readers.remove(placement);
+    // It stopped before its splits ran out, so it met its LIMIT or its reader has gone.
+    if (reader != null && reader.fed && outlet != null) {
+      stage.splits.clear();
+    }
   }
 
   /** Puts a lost piece's splits first in line, unless one has been lost too often. */

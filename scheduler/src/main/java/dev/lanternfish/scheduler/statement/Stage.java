@@ -41,15 +41,19 @@ final class Stage {
   }
 
   Stream<TaskSpec> firstTasksOn(Peer node) {
-    TaskSpec.Size first =
-        kind == Kind.SPARING ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
     return slots.stream()
         .filter(slot -> slot.node().equals(node))
-        .map(slot -> new TaskSpec(fragment, first, slot.inputs(), slot.targets()));
+        .map(slot -> task(slot, kind == Kind.SPARING));
   }
 
   /** A further task of a stage that is not fixed. */
-  TaskSpec anotherTask() {
-    return new TaskSpec(fragment, size, List.of(), slots.getFirst().targets());
+  TaskSpec anotherTask(boolean oneDriver) {
+    return task(slots.getFirst(), oneDriver);
+  }
+
+  private TaskSpec task(Slot slot, boolean oneDriver) {
+    TaskSpec.Size sized =
+        oneDriver ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
+    return new TaskSpec(fragment, sized, slot.inputs(), slot.targets());
   }
 }
