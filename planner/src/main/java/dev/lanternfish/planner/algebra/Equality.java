@@ -24,7 +24,7 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
       return Optional.empty();
     }
     List<Term> sides = (nullsEqual ? Logic.not(test) : test).arguments();
-    return hashAlike(sides.get(0).type(), sides.get(1).type()) && !Terms.isVolatile(test)
+    return hashAlike(sides.get(0).type(), sides.get(1).type()) && !Terms.callsVolatileFunction(test)
         ? Optional.of(new Equality(sides.get(0), sides.get(1), nullsEqual))
         : Optional.empty();
   }

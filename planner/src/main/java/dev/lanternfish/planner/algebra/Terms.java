@@ -113,14 +113,13 @@ public final class Terms {
    * Whether two evaluations may differ, as those of {@code random()} and of a sampled answer do.
    */
   public static boolean isVolatile(Term term) {
-    return anyPart(
-        term,
-        part ->
-            switch (part) {
-              case Term.Call call -> isVolatileFunction(call);
-              case Term.ModelAnswer call -> call.model().temperature() > 0;
-              default -> false;
-            });
+    return callsVolatileFunction(term)
+        || anyPart(
+            term, part -> part instanceof Term.ModelAnswer call && call.model().temperature() > 0);
+  }
+
+  public static boolean callsVolatileFunction(Term term) {
+    return anyPart(term, part -> part instanceof Term.Call call && isVolatileFunction(call));
   }
 
   /** {@code raise_error} is marked volatile only to keep it from being folded. */

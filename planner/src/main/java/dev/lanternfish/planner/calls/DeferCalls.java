@@ -20,9 +20,6 @@ import java.util.function.UnaryOperator;
  * call written in an inner one. {@link LiftCalls} makes the copies one again.
  */
 public final class DeferCalls {
-  /** Under a LIMIT, an answer is compared with each of this many rows rather than hashed. */
-  private static final double FEW_ROWS = 1_000;
-
   private final Estimator estimator;
 
   private DeferCalls(Estimator estimator) {
@@ -35,7 +32,7 @@ public final class DeferCalls {
    * @param readInPart whether the client may stop reading early, as if the query had a LIMIT
    */
   public static Rel apply(Rel rel, boolean readInPart, Estimator estimator) {
-    Deferred deferred = new DeferCalls(estimator).defer(rel, readInPart);
+    Deferred deferred = new DeferCalls(estimator).defer(rel, readInPart ? Demand.SOME : Demand.ALL);
     UnaryOperator<Rel> finish = rows -> deferred.over(rows).filtered().defining(_ -> true).rel();
     return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
   }
@@ -50,25 +47,18 @@ public final class DeferCalls {
     };
   }
 
-  /** {@code limited} is whether a LIMIT above may need only some of the rows. */
-  private Deferred defer(Rel rel, boolean limited) {
+  private Deferred defer(Rel rel, Demand demand) {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
       case Rel.Join join ->
           new DeferThroughJoin(
-                  join,
-                  defer(join.left(), limited),
-                  defer(join.right(), limited),
-                  side -> limited && estimator.of(side).rows() <= FEW_ROWS)
+                  join, defer(join.left(), demand), defer(join.right(), demand), demand, estimator)
               .apply();
       case Rel.SetOperation union ->
           DeferThroughUnion.apply(
-              union,
-              union.branches().stream().map(branch -> defer(branch.rel(), limited)).toList());
+              union, union.branches().stream().map(branch -> defer(branch.rel(), demand)).toList());
       case Rel.Unary unary -> {
-        boolean limitedBelow =
-            unary instanceof Rel.Limit || (limited && !(unary instanceof Rel.Aggregate));
-        Deferred input = defer(unary.input(), limitedBelow).readyFor(Rels.terms(unary));
+        Deferred input = defer(unary.input(), demand.below(unary)).readyFor(Rels.terms(unary));
         yield through(Rels.mapTerms(unary, input::inline), input);
       }
     };

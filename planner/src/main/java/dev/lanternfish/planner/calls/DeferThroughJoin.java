@@ -12,36 +12,40 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.subquery.DomainJoin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Defers the calls of a join's sides and of its condition, so that only rows with a partner are
  * asked about.
  */
 final class DeferThroughJoin {
+  /**
+   * Under a LIMIT, an answer is compared with each of this many rows, so that its call can wait.
+   */
+  private static final double FEW_ROWS = 1_000;
+
+  /** If a sort is between the LIMIT and the join, it gets every pair. */
+  private static final double MAX_SORTED_PAIRS = 10_000_000;
+
   private final Rel.Join join;
   private Deferred left;
   private Deferred right;
   private final List<Term> conjuncts = new ArrayList<>();
 
-  private final Predicate<Rel> canCompareWithAll;
+  private final Demand demand;
+  private final Estimator estimator;
 
-  /**
-   * Takes a join whose sides have been deferred.
-   *
-   * @param canCompareWithAll whether it pays to compare an answer with all of a side's rows, so
-   *     that the call can wait for a LIMIT
-   */
-  DeferThroughJoin(Rel.Join join, Deferred left, Deferred right, Predicate<Rel> canCompareWithAll) {
+  DeferThroughJoin(
+      Rel.Join join, Deferred left, Deferred right, Demand demand, Estimator estimator) {
     this.join = join;
-    this.canCompareWithAll = canCompareWithAll;
+    this.demand = demand;
+    this.estimator = estimator;
     this.left = left.readyToRepeat();
     this.right = right.readyToRepeat();
   }
@@ -80,7 +84,8 @@ final class DeferThroughJoin {
     if (Rels.showsRight(join.kind())
         || conjuncts.size() != 1
         || !right.predicates().isEmpty()
-        || !canCompareWithAll.test(right.rel())) {
+        || demand == Demand.ALL
+        || rows(right) > FEW_ROWS) {
       return Optional.empty();
     }
     Term condition = conjuncts.getFirst();
@@ -132,13 +137,26 @@ final class DeferThroughJoin {
             .filter(
                 conjunct -> Equality.between(conjunct, leftVariables, rightVariables).isPresent())
             .toList();
-    boolean tryEachPair =
-        join.kind() == JoinKind.INNER
-            && Stream.of(left.rel(), right.rel())
-                .anyMatch(canCompareWithAll.or(Rels::hasAtMostOneRow));
-    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !tryEachPair) {
+
+    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !triesEachPair()) {
       conjuncts.set(conjuncts.indexOf(keys.getFirst()), computeOnSides(keys.getFirst()));
     }
+  }
+
+  private boolean triesEachPair() {
+    if (join.kind() != JoinKind.INNER || conjuncts.stream().anyMatch(Terms::isVolatile)) {
+      return false;
+    }
+    boolean affordable =
+        demand == Demand.SOME
+            || (demand == Demand.FIRST_IN_ORDER && rows(left) * rows(right) <= MAX_SORTED_PAIRS);
+    return Rels.hasAtMostOneRow(left.rel())
+        || Rels.hasAtMostOneRow(right.rel())
+        || (affordable && Math.min(rows(left), rows(right)) <= FEW_ROWS);
+  }
+
+  private double rows(Deferred side) {
+    return estimator.of(side.rel()).rows();
   }
 
   /**

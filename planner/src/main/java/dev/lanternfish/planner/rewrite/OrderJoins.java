@@ -4,6 +4,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -113,12 +114,17 @@ public final class OrderJoins {
     }
     Rels.inputs(rel).forEach(input -> flatten(input, parts, conditions, above));
     for (Term conjunct : Logic.conjuncts(Rels.terms(rel).getFirst())) {
-      if (Terms.isAnchored(conjunct)) {
+      if (Terms.isAnchored(conjunct) && !isJoinOnSample(conjunct)) {
         above.add(conjunct);
       } else {
         conditions.add(new Condition(conjunct, Terms.variables(conjunct), isCostly(conjunct)));
       }
     }
+  }
+
+  /** Left above the joins, it would take a sample for each pair of rows. */
+  private static boolean isJoinOnSample(Term conjunct) {
+    return Terms.hasCalls(conjunct) && Equality.of(conjunct).isPresent();
   }
 
   private Candidate best(List<Part> parts, List<Condition> conditions) {

@@ -6,6 +6,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,11 @@ public record Decorrelate(Estimator estimator) {
 
   /** A set-returning function in FROM needs no join: it runs on the rows to its left. */
   private static Optional<Rel> graft(Rel.Join join) {
-    if (join.kind() == JoinKind.INNER && growsFromOneRow(join.right())) {
+    boolean alwaysMatches =
+        join.kind() == JoinKind.LEFT
+            && join.condition().equals(Logic.TRUE)
+            && Rels.hasExactlyOneRow(join.right());
+    if ((join.kind() == JoinKind.INNER || alwaysMatches) && growsFromOneRow(join.right())) {
       return Optional.of(Rels.filter(onto(join.right(), join.left()), List.of(join.condition())));
     }
     if (join.kind() == JoinKind.LEFT
@@ -62,6 +67,10 @@ public record Decorrelate(Estimator estimator) {
   }
 
   private Optional<Rel> pullUp(Rel.Join join) {
+    if (Rels.anyTerm(join.right(), Terms::callsVolatileFunction)) {
+      // All outer rows would share one draw.
+      return Optional.empty();
+    }
     PullUpConditions pull = new PullUpConditions(Rels.variables(join.left()));
     if (join.right() instanceof Rel.Aggregate aggregate && aggregate.keys().isEmpty()) {
       if (join.kind() != JoinKind.LEFT

@@ -13,10 +13,12 @@ import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,7 +174,30 @@ public final class SubqueriesToJoins {
       value = inlined;
       rel = compute.input();
     }
-    return new Query(rel, List.of(value));
+    List<Assignment> drawn = new ArrayList<>();
+    if (subquery.kind() == Term.Subquery.Kind.ANY) {
+      value = drawOncePerRow(value, Rels.variables(rel), drawn);
+    } else if (Terms.isVolatile(value)) {
+      drawn.add(Assignment.of("value", value));
+      value = drawn.getLast().variable();
+    }
+    return new Query(Rels.compute(rel, drawn), List.of(value));
+  }
+
+  /** A volatile side of a comparison has one value for each of its own rows, not for each pair. */
+  private Term drawOncePerRow(Term term, Set<Variable> inner, List<Assignment> drawnInside) {
+    if (!Terms.isVolatile(term)) {
+      return term;
+    }
+    Assignment drawn = Assignment.of("value", term);
+    if (!Terms.uses(term, inner)) {
+      input = new Rel.Compute(input, List.of(drawn));
+    } else if (inner.containsAll(Terms.variables(term))) {
+      drawnInside.add(drawn);
+    } else {
+      return term.mapArguments(argument -> drawOncePerRow(argument, inner, drawnInside));
+    }
+    return drawn.variable();
   }
 
   private Term scalar(Query query, List<Term> guard) {
