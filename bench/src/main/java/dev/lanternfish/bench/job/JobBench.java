@@ -3,6 +3,7 @@ package dev.lanternfish.bench.job;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.lanternfish.cli.demo.JobReport;
+import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.Stats;
@@ -32,6 +33,11 @@ public final class JobBench implements Callable<Integer> {
       description = "Then run it again, and once more after wiping every worker.")
   boolean again;
 
+  @Option(
+      names = "--warm",
+      description = "Then clear the answers and run it again, on JVMs that have compiled it.")
+  boolean warm;
+
   @Option(names = "--per-second", description = "Print the arrivals of each second.")
   boolean perSecond;
 
@@ -43,6 +49,12 @@ public final class JobBench implements Callable<Integer> {
     }
     try (Rig rig = new Rig(options)) {
       run(rig, "digest");
+      if (warm) {
+        try (Sql sql = rig.connect()) {
+          sql.run("CLEAR MODEL CACHE");
+        }
+        run(rig, "warm_jvms");
+      }
       if (again) {
         run(rig, "second_run");
         for (LocalNode worker : rig.cluster().nodes(Role.WORKER)) {

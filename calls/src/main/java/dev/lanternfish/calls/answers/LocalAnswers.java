@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -82,7 +83,7 @@ final class LocalAnswers implements AutoCloseable {
             .setMaxWriteBufferNumber(2)
             .setMemtablePrefixBloomSizeRatio(0.03)
             .setMemtableWholeKeyFiltering(true)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
             .setMaxOpenFiles(512)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
@@ -90,6 +91,9 @@ final class LocalAnswers implements AutoCloseable {
                 new BlockBasedTableConfig()
                     .setBlockCache(cache)
                     .setFilterPolicy(filter)
+                    .setBlockRestartInterval(4)
+                    .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
+                    .setPinL0FilterAndIndexBlocksInCache(true)
                     .setCacheIndexAndFilterBlocks(true));
     db = openOrReplace(path);
   }

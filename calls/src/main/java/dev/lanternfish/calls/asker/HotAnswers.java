@@ -19,6 +19,17 @@ final class HotAnswers {
 
   private final AtomicReferenceArray<Entry> slots = new AtomicReferenceArray<>(SLOTS);
 
+  private final int[] lastSeen = new int[SLOTS];
+
+  /**
+   * Keeps a run through stored answers, each needed once, from pushing out the hot ones. Loop only.
+   */
+  boolean isRepeat(CallKey key) {
+    boolean repeat = lastSeen[slot(key)] == (int) key.third();
+    lastSeen[slot(key)] = (int) key.third();
+    return repeat;
+  }
+
   /** Counts the hit, too. */
   @Nullable Answer find(@Nullable Tally site, CallKey key) {
     Entry entry = slots.get(slot(key));

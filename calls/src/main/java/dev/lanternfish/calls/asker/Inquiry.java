@@ -113,7 +113,8 @@ final class Inquiry {
       case Result.Value value -> {
         Answer answer = value.decode(site.function());
         if (frame.source() != Frame.Source.PAID
-            && value.bytes().length <= HotAnswers.MAX_VALUE_BYTES) {
+            && value.bytes().length <= HotAnswers.MAX_VALUE_BYTES
+            && asker.hotAnswers.isRepeat(ask.key)) {
           asker.hotAnswers.keep(liveTally(), ask.key, answer, frame.source());
         }
         ask.complete(answer);

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** One statement at one owner. */
 final class Tenant implements Account.Spender {
   /** An empty queue that is fed more often than this only means that the scan is slow. */
-  private static final long DRY_AFTER = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long DRY_AFTER = TimeUnit.MILLISECONDS.toNanos(200);
 
   final Account account;
 

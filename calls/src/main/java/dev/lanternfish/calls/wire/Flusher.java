@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * wait.
  */
 public final class Flusher {
-  private static final long LINGER_MILLIS = 50;
+  private static final long LINGER_MILLIS = 100;
   private static final int URGENT_SHARE = 8;
 
   /** Something that holds frames back. */

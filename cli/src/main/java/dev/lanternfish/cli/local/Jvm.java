@@ -18,12 +18,20 @@ public final class Jvm {
           "-XX:+UseG1GC",
           "-Dio.netty.leakDetection.level=disabled");
 
+  /**
+   * Left to itself, G1 shrinks the heap after each marking, and takes each page of rows for a
+   * humongous object that starts the next one.
+   */
+  private static final List<String> NODE =
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "-XX:G1HeapRegionSize=4m",
+          "-XX:MaxHeapFreeRatio=100");
+
   private Jvm() {}
 
   public static List<String> forNode(NodeMemory memory) {
-    return Stream.of(COMMON, memory.jvmOptions(), List.of("--add-modules=jdk.incubator.vector"))
-        .flatMap(List::stream)
-        .toList();
+    return Stream.of(COMMON, memory.jvmOptions(), NODE).flatMap(List::stream).toList();
   }
 
   /** Short pauses, since a gateway that is slow to acknowledge requests slows their senders. */

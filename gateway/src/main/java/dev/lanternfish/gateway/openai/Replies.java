@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.openai;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,25 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads replies, trusting nothing in them. A 200 can still be a failed call. */
 public final class Replies {
-  private record Body(
-      @Nullable List<@Nullable Choice> choices,
-      @Nullable List<@Nullable Item> data,
-      @Nullable Tokens usage) {}
-
-  private record Choice(
-      @Nullable Message message, @JsonProperty("finish_reason") @Nullable String finish) {}
-
-  private record Message(@Nullable String content, @Nullable String refusal) {}
-
-  private record Item(@Nullable Integer index, @Nullable JsonNode embedding) {}
-
-  private record Tokens(
-      @JsonProperty("prompt_tokens") long input, @JsonProperty("completion_tokens") long output) {}
-
-  private static final ObjectReader CONTENT =
-      Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-  private static final ObjectReader BODY =
-      CONTENT.without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).forType(Body.class);
+  private static final ObjectReader JSON =
+      Json.MAPPER.readerFor(JsonNode.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final Outcome MALFORMED = new Outcome.Transient("the reply is malformed");
   private static final Result OFF_SCHEMA =
       new Result.Failure(Reason.OFF_SCHEMA, "the model's answer does not fit the schema");
@@ -51,12 +33,9 @@ public final class Replies {
       return Refusals.sort(prompt.model(), reply);
     }
     try {
-      Body body = BODY.readValue(reply.body());
-      if (body == null) {
-        return MALFORMED;
-      }
+      JsonNode body = JSON.readTree(reply.body());
       return prompt.model().kind() == Model.Kind.EMBEDDING
-          ? embeddings(body.data(), texts.size(), usage(body, prompt, texts, ""))
+          ? embeddings(body.path("data"), texts.size(), usage(body, prompt, texts, ""))
           : chat(body, prompt, texts);
     } catch (IOException e) {
       return MALFORMED;
@@ -64,22 +43,24 @@ public final class Replies {
   }
 
   /** Usage is optional, and budgets must hold without it. */
-  private static Outcome.Usage usage(Body body, Prompt prompt, List<byte[]> texts, String output) {
-    return body.usage() == null
-        ? new Outcome.Usage(prompt.inputTokens(texts), Math.ceilDiv(output.length(), 4))
-        : new Outcome.Usage(body.usage().input(), body.usage().output());
+  private static Outcome.Usage usage(
+      JsonNode body, Prompt prompt, List<byte[]> texts, String output) {
+    JsonNode usage = body.path("usage");
+    return usage.isObject()
+        ? new Outcome.Usage(
+            usage.path("prompt_tokens").asLong(), usage.path("completion_tokens").asLong())
+        : new Outcome.Usage(prompt.inputTokens(texts), Math.ceilDiv(output.length(), 4));
   }
 
-  private static Outcome chat(Body body, Prompt prompt, List<byte[]> texts) {
-    Choice choice =
-        body.choices() == null || body.choices().isEmpty() ? null : body.choices().getFirst();
-    if (choice == null) {
+  private static Outcome chat(JsonNode body, Prompt prompt, List<byte[]> texts) {
+    JsonNode choice = body.path("choices").path(0);
+    if (!choice.isObject()) {
       return MALFORMED;
     }
-    Message message = choice.message() == null ? new Message(null, null) : choice.message();
-    String content = message.content() == null ? "" : message.content();
+    JsonNode message = choice.path("message");
+    String content = message.path("content").asText("");
     Outcome.Usage usage = usage(body, prompt, texts, content);
-    Result failure = failure(choice.finish(), message);
+    Result failure = failure(choice.path("finish_reason").asText(), message);
     if (prompt.isPacked(texts)) {
       List<Result> results = failure == null ? unpack(prompt.shape(), content, texts.size()) : null;
       return results == null ? new Outcome.BadPack(usage) : new Outcome.Answered(results, usage);
@@ -89,11 +70,11 @@ public final class Replies {
   }
 
   /** The finish reason is an open string, of which only "stop" means a whole answer. */
-  private static @Nullable Result failure(@Nullable String finish, Message message) {
+  private static @Nullable Result failure(String finish, JsonNode message) {
     if ("content_filter".equals(finish)) {
       return new Result.Failure(Reason.FILTERED, "the gateway filtered the answer");
     }
-    if (message.refusal() != null && !message.refusal().isEmpty()) {
+    if (!message.path("refusal").asText("").isEmpty()) {
       return new Result.Failure(Reason.REFUSED, "the model refused to answer");
     }
     if ("length".equals(finish)) {
@@ -103,7 +84,7 @@ public final class Replies {
     if (!"stop".equals(finish)) {
       return new Result.Failure(Reason.CUT_OFF, "the answer was cut off");
     }
-    return message.content() == null ? OFF_SCHEMA : null;
+    return message.path("content").isTextual() ? null : OFF_SCHEMA;
   }
 
   private static Result single(AnswerShape shape, String content) {
@@ -134,23 +115,21 @@ public final class Replies {
   }
 
   /** Position proves nothing: gateways have sent items out of order and with repeated indexes. */
-  private static Outcome embeddings(
-      @Nullable List<@Nullable Item> items, int count, Outcome.Usage usage) throws IOException {
+  private static Outcome embeddings(JsonNode items, int count, Outcome.Usage usage)
+      throws IOException {
     Outcome mismatch =
         new Outcome.Transient("the embeddings do not match the inputs", Duration.ZERO, usage);
-    if (items == null || items.size() != count) {
+    if (!items.isArray() || items.size() != count) {
       return mismatch;
     }
     Result[] results = new Result[count];
     int size = 0;
-    for (Item item : items) {
-      if (item == null || item.embedding() == null) {
-        return mismatch;
-      }
-      byte[] vector = vector(item.embedding());
+    for (JsonNode item : items) {
+      Integer index = Ints.tryParse(item.path("index").asText());
+      byte[] vector = vector(item.path("embedding"));
       size = size == 0 ? vector.length : size;
       boolean whole = size > 0 && size % Float.BYTES == 0 && vector.length == size;
-      if (!whole || !place(results, item.index(), new Result.Value(vector))) {
+      if (!whole || !place(results, index, new Result.Value(vector))) {
         return mismatch;
       }
     }
@@ -184,7 +163,7 @@ public final class Replies {
 
   private static JsonNode parse(String content) {
     try {
-      return CONTENT.readTree(content);
+      return JSON.readTree(content);
     } catch (JsonProcessingException e) {
       return MissingNode.getInstance();
     }
