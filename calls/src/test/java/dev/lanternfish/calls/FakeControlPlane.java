@@ -128,6 +128,11 @@ final class FakeControlPlane implements StatementLeases, Permits {
   }
 
   @Override
+  public int mostPerWrite() {
+    return 8;
+  }
+
+  @Override
   public long heaviestRequest() {
     return 1_000_000;
   }

@@ -30,6 +30,12 @@ public interface Permits {
   long heaviestRequest();
 
   /**
+   * The most requests that may be gathered for one write. The quota keeps a slack of that many,
+   * since a process can freeze between its last check and the write.
+   */
+  int mostPerWrite();
+
+  /**
    * Says whether this node can reach the gateway. One that cannot is dealt out until it says
    * otherwise, so it must probe by connecting. If no worker can, all stay in.
    */

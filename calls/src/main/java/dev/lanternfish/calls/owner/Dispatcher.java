@@ -35,9 +35,6 @@ final class Dispatcher {
   /** Permits are taken in small bursts, which saves wake-ups and system calls. */
   private static final long SHORTEST_SLEEP = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** The most requests that a freeze between the lease check and the write can make late. */
-  private static final int REQUESTS_PER_WRITE = 8;
-
   private enum Step {
     SENT,
     SKIP_SITE,
@@ -138,7 +135,8 @@ final class Dispatcher {
         queue.drop();
       } else {
         queue.served();
-        if (++unflushed % REQUESTS_PER_WRITE == 0) {
+        if (++unflushed >= permits.mostPerWrite()) {
+          unflushed = 0;
           client.write();
         }
       }

@@ -4,6 +4,7 @@ import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Doubles;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.keeper.Ledger.Account;
 import dev.lanternfish.cluster.keeper.Ledger.Share;
@@ -61,7 +62,7 @@ final class Accountant {
     account.shares().forEach(share -> shares.put(share.holder(), share));
     holdings.keySet().retainAll(shares.keySet());
     targets.clear();
-    targets.putAll(targets(account.quota(), account.shares()));
+    targets.putAll(split(Amounts.of(limit -> limit.dealt(account.quota())), account.shares()));
   }
 
   Quota quota() {
@@ -76,14 +77,26 @@ final class Accountant {
       return Optional.empty();
     }
     Holding holding = holding(holder);
-    holding.heard(beat, usage, now);
+    holding.heard(beat, usage, share, now);
     if (share.granted().isZero()) {
       return Optional.empty();
     }
     Amounts target = requireNonNull(targets.get(holder));
-    double requestRate = backoff.rate() * share.shards() / Deal.SHARDS;
+    long granted = share.granted().perSecond();
+    boolean isShort =
+        granted < holding.wanted(Limit.REQUESTS_PER_SECOND, share, target.perSecond(), now);
+    double requestRate =
+        Doubles.min(
+            isShort ? granted : target.perSecond(),
+            Limit.REQUESTS_PER_MINUTE.perSecond(target.perMinute()),
+            backoff.rate() * share.shards() / Deal.SHARDS);
     return Optional.of(
-        new Allowance(share.granted(), target, holding.lease(target, leaseEnd), requestRate));
+        new Allowance(
+            share.granted(),
+            target,
+            holding.lease(target, leaseEnd),
+            requestRate,
+            Limit.mostPerWrite(written.quota())));
   }
 
   void reviewRefusals(String gateway) {
@@ -145,12 +158,18 @@ final class Accountant {
             before.add(new Share(owner, shards, Amounts.ZERO, Amounts.ZERO, number));
           }
         });
-    Map<Peer, Amounts> nextTargets = targets(quota, before);
+    Map<Peer, Amounts> nextTargets = split(Amounts.of(limit -> limit.dealt(quota)), before);
+    Map<Peer, Amounts> fair =
+        split(Amounts.of(limit -> notLost(limit, quota, before, members)), before);
     List<Amounts> wanted = new ArrayList<>();
     for (Share share : before) {
       Amounts target = requireNonNull(nextTargets.get(share.holder()));
       Holding holding = holding(share.holder());
-      wanted.add(Amounts.of(limit -> holding.wanted(limit, target.get(limit))));
+      Amounts most = requireNonNull(fair.get(share.holder()));
+      wanted.add(
+          Amounts.of(
+              limit ->
+                  Math.min(most.get(limit), holding.wanted(limit, share, target.get(limit), now))));
     }
     return new Account(quota, backoff.rate(), Transfers.toward(wanted, before, quota, number));
   }
@@ -173,14 +192,31 @@ final class Accountant {
             .anyMatch(limit -> held.get(limit) > 0 && limit.dealt(quota) < UNLIMITED);
   }
 
+  /**
+   * What lost nodes do not hold. All owners share the shortage, or a new one's shards would stall.
+   * Per-minute permits come back too slowly to be moved about for that.
+   */
+  private static long notLost(Limit limit, Quota quota, List<Share> shares, Set<Peer> members) {
+    long total = limit.dealt(quota);
+    for (Share share : shares) {
+      if (total < UNLIMITED
+          && !limit.isPerMinute()
+          && !members.contains(share.holder())
+          && share.shards() == 0) {
+        total = Math.max(0, total - share.held().get(limit));
+      }
+    }
+    return total;
+  }
+
   /** Splits each limit in proportion to shards, rounding so that the parts add up. */
-  private static Map<Peer, Amounts> targets(Quota quota, List<Share> shares) {
+  private static Map<Peer, Amounts> split(Amounts total, List<Share> shares) {
     Map<Peer, Amounts> targets = new HashMap<>();
     int counted = 0;
     for (Share share : shares) {
       int from = counted;
       int to = counted + share.shards();
-      targets.put(share.holder(), Amounts.of(limit -> part(limit.dealt(quota), from, to)));
+      targets.put(share.holder(), Amounts.of(limit -> part(total.get(limit), from, to)));
       counted = to;
     }
     return targets;

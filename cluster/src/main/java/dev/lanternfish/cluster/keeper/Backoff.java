@@ -63,7 +63,9 @@ final class Backoff {
       settling = false;
       return;
     }
-    boolean heavy = traffic.refusedShare() >= HEAVY_SHARE && traffic.refused() >= HEAVY_COUNT;
+    boolean heavy =
+        traffic.refusedShare() >= HEAVY_SHARE
+            && (traffic.refused() >= HEAVY_COUNT || rate < HEAVY_COUNT);
     if (heavy || !noise.couldExplain(traffic)) {
       if (!heavy && rate <= ceiling) {
         noise.relearn(traffic);
@@ -89,7 +91,7 @@ final class Backoff {
     boolean shut = traffic.refusedShare() >= SHUT_SHARE;
     boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
     // Where refusals use up the gateway's window too, far less is accepted than it could take.
-    ceiling = Math.max(traffic.acceptedPerSecond(), lastGoodRate);
+    ceiling = shut ? 0 : Math.max(traffic.acceptedPerSecond(), lastGoodRate);
     rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
     restSeconds = wasTry ? (int) Math.min(LONGEST_REST_SECONDS, REQUESTS_BETWEEN_TRIES / rate) : 0;

@@ -16,7 +16,7 @@ public record Dealer(long requestsPerOwner) {
   public static final Dealer DEFAULT = new Dealer(500);
 
   /** Several times the largest request that a model takes, even for an owner of few shards. */
-  private static final long LEAST_TOKENS = 3_000_000;
+  private static final long LEAST_TOKENS = 4_000_000;
 
   private static final long LEAST_IN_FLIGHT = 128;
 

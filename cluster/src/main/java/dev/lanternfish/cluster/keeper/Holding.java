@@ -18,8 +18,10 @@ final class Holding {
   /** A holder may run ahead of its last report by this part of a per-minute share: 3 s of it. */
   private static final int REACH_DIVISOR = 20;
 
-  /** A per-minute share is granted in this many steps, as its use grows. */
+  /** A per-minute share is granted in this many steps, and a per-second one less a step if idle. */
   private static final int STEPS = 8;
+
+  private static final long IDLE_AFTER = 5 * SECOND;
 
   private record Arrivals(long heardAt, Amounts total) {}
 
@@ -34,6 +36,7 @@ final class Holding {
   private long adopted;
   private long settled;
   private long leaseEnd = NEVER;
+  private long busyUntil = NEVER;
 
   /**
    * @param firstLedger the number of this keeper's first ledger
@@ -44,7 +47,7 @@ final class Holding {
     this.inheritedLeaseEnd = inheritedLeaseEnd;
   }
 
-  void heard(Heartbeat beat, Usage reported, long now) {
+  void heard(Heartbeat beat, Usage reported, Share share, long now) {
     if (beat.askedAt() <= askedAt) {
       return;
     }
@@ -52,6 +55,9 @@ final class Holding {
     adopted = beat.adopted();
     settled = beat.settled();
     usage = reported;
+    if (usage.inUse(Limit.REQUESTS_PER_SECOND) > share.granted().perSecond() / STEPS) {
+      busyUntil = now + IDLE_AFTER;
+    }
     traffic.heard(reported, askedAt);
     forgetOldArrivals(now);
     lastMinute.addLast(new Arrivals(now, reported.arrived()));
@@ -71,12 +77,19 @@ final class Holding {
   }
 
   /**
-   * How much of its target the holder should be granted. An idle one gets only a part of a
-   * per-minute share, since all that is held is out of use for a minute if the whole cluster dies.
+   * How much of its target the holder should be granted. An idle one gets less, though enough to
+   * start at full pace: what nobody holds can be used at once if it or the whole cluster dies.
    */
-  long wanted(Limit limit, long target) {
-    if (!limit.isPerMinute() || target == UNLIMITED) {
+  long wanted(Limit limit, Share share, long target, long now) {
+    if (limit == Limit.IN_FLIGHT || target == UNLIMITED) {
       return target;
+    }
+    boolean inheritedAndUnheard = inheritedLeaseEnd != NEVER && askedAt == NEVER;
+    if (inheritedAndUnheard) {
+      return Math.min(target, share.granted().get(limit));
+    }
+    if (limit == Limit.REQUESTS_PER_SECOND) {
+      return now < busyUntil ? target : target - target / STEPS;
     }
     long step = Math.max(1, target / STEPS);
     long needed = usage.inUse(limit) + Math.min(target, limit.weight(usage.waitingTokens()));

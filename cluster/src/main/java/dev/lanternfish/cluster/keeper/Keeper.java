@@ -1,6 +1,7 @@
 package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
+import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LEDGER_PERIOD;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 
@@ -60,8 +61,12 @@ public final class Keeper {
     return term == null ? OptionalLong.empty() : OptionalLong.of(term.ledger().number());
   }
 
-  /** Tries to win the number after the newest ledger, or the first if there is none. */
-  public void takeOver(Optional<Ledger> newest) {
+  /**
+   * Tries to win the number after the newest ledger, or the first if there is none.
+   *
+   * @param seenAt a time by which the newest ledger had been written
+   */
+  public void takeOver(Optional<Ledger> newest, long seenAt) {
     if (writing || term != null) {
       return;
     }
@@ -76,7 +81,7 @@ public final class Keeper {
               if (failure != null) {
                 LOG.warn("Could not take over as keeper: {}", reason(failure));
               } else if (won) {
-                begin(first, started);
+                begin(first, seenAt + HOLD, started);
               }
             });
   }
@@ -128,9 +133,9 @@ public final class Keeper {
     }
   }
 
-  private void begin(Ledger first, long started) {
+  private void begin(Ledger first, long oldHoldEnd, long started) {
     LOG.info("This node is the keeper, from ledger {}", first.number());
-    term = new Term(dealer, first, started, environment.now());
+    term = new Term(dealer, first, oldHoldEnd, started, environment.now());
     catalogRead = NEVER;
     var news = new NewKeeper(first.number());
 

@@ -47,8 +47,12 @@ final class Term {
   private long lastTick;
   private long lastReview;
 
-  /** Begins with a ledger that this node has just won, having started to write it then. */
-  Term(Dealer dealer, Ledger first, long writeStarted, long now) {
+  /**
+   * Begins with a ledger that this node has just won.
+   *
+   * @param oldHoldEnd when the last lease that an earlier keeper can give ends
+   */
+  Term(Dealer dealer, Ledger first, long oldHoldEnd, long writeStarted, long now) {
     this.dealer = dealer;
     this.firstLedger = first.number();
     this.roster = new Roster(first.view().members(), now);
@@ -61,7 +65,7 @@ final class Term {
         .accounts()
         .forEach(
             (gateway, account) -> {
-              accountants.put(gateway, new Accountant(account, firstLedger, now + HOLD));
+              accountants.put(gateway, new Accountant(account, firstLedger, oldHoldEnd));
               if (first.view().owners().containsKey(gateway)) {
                 inherited.put(gateway, account.quota());
               }

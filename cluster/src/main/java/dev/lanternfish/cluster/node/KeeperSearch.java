@@ -119,7 +119,7 @@ final class KeeperSearch {
     // A store that shows less than is known to be in it has lost its way, and is not written to.
     boolean current = newest.map(Ledger::number).orElse(0L) == newestLedger;
     if (isCoordinator() && current && newest.map(this::isAbandoned).orElse(true)) {
-      office.takeOver(newest);
+      office.takeOver(newest, progressAt);
     }
   }
 

@@ -60,9 +60,8 @@ public final class LeasedPermits implements Permits {
     ledger = nextLedger;
     leaseEnd = nextLeaseEnd;
     long now = clock.getAsLong();
-    double perSecond = Math.min(next.granted().perSecond(), next.target().perMinute() / 60.0);
-    requestPace.setRate(Math.min(perSecond, next.requestRate()), now);
-    tokenPace.setRate(next.target().tokens() / 60.0, now);
+    requestPace.setRate(next.requestRate(), now);
+    tokenPace.setRate(Limit.TOKENS_PER_MINUTE.perSecond(next.target().tokens()), now);
   }
 
   /** The totals for the next heartbeat. */
@@ -118,6 +117,11 @@ public final class LeasedPermits implements Permits {
   @Override
   public synchronized long heaviestRequest() {
     return allowance.target().isZero() ? Long.MAX_VALUE : allowance.target().tokens();
+  }
+
+  @Override
+  public synchronized int mostPerWrite() {
+    return allowance.mostPerWrite();
   }
 
   /** The earliest time at which the request might be allowed. */

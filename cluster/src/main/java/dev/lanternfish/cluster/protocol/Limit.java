@@ -22,6 +22,8 @@ public enum Limit {
   /** Permits cool for this part of a window extra, in case the gateway's clock runs slower. */
   private static final int GUARD_DIVISOR = 500;
 
+  private static final int LARGEST_WRITE = 8;
+
   private final long window;
   private final ToLongFunction<Quota> configured;
 
@@ -30,13 +32,14 @@ public enum Limit {
     this.configured = configured;
   }
 
-  public long window() {
-    return window;
-  }
-
   /** How long after its request arrived a permit can be used again. */
   public long cooling() {
     return window + window / GUARD_DIVISOR;
+  }
+
+  /** The pace at which so many permits are used, each as soon as it has cooled. */
+  public double perSecond(long permits) {
+    return permits * (double) SECOND / cooling();
   }
 
   public boolean isPerMinute() {
@@ -48,15 +51,28 @@ public enum Limit {
     return this == TOKENS_PER_MINUTE ? tokens : 1;
   }
 
-  /**
-   * How much of the quota is dealt out. A thousandth stays back, or one request from 50 up, for
-   * requests that a frozen owner writes after its lease has ended.
-   */
+  /** How much of the quota is dealt out to owners. */
   public long dealt(Quota quota) {
     long amount = configured.applyAsLong(quota);
-    if (amount == Quota.NONE || amount >= UNLIMITED) {
-      return UNLIMITED;
+    return amount == Quota.NONE || amount >= UNLIMITED ? UNLIMITED : amount - slack(amount);
+  }
+
+  /** The most requests in one write. If its owner freezes just before it, the slack covers them. */
+  public static int mostPerWrite(Quota quota) {
+    long most = LARGEST_WRITE;
+    for (Limit limit : List.of(REQUESTS_PER_SECOND, REQUESTS_PER_MINUTE)) {
+      if (limit.dealt(quota) < UNLIMITED) {
+        most = Math.min(most, limit.slack(limit.configured.applyAsLong(quota)));
+      }
     }
-    return window == 0 || amount < 50 ? amount : amount - Math.max(1, amount / 1000);
+    return (int) Math.max(1, most);
+  }
+
+  /** Kept back for what a frozen owner writes after its lease. A quota under 50 can spare none. */
+  private long slack(long amount) {
+    if (window == 0 || amount < 50) {
+      return 0;
+    }
+    return Math.max(amount / 1000, Math.clamp(amount / 250, 1, LARGEST_WRITE));
   }
 }

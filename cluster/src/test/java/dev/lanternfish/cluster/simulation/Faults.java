@@ -32,6 +32,7 @@ final class Faults {
     STORE_CUT_FOR_ALL,
     FLAKY_STORE,
     ERRATIC_NETWORK,
+    IDLE,
     WALL_CLOCK_STEP
   }
 
@@ -93,6 +94,8 @@ final class Faults {
       case STORE_CUT -> victim.toStore.cutUntil(until);
       case STORE_CUT_FOR_ALL -> world.machines.forEach(all -> all.toStore.cutUntil(until));
       case FLAKY_STORE -> world.store.makeFlaky(time.random.nextDouble(0.05, 0.6), lasts);
+      case IDLE ->
+          world.machines.forEach(all -> all.idleUntil = time.now() + time.between(0, lasts));
       case ERRATIC_NETWORK -> world.network.makeErratic(lasts);
       case WALL_CLOCK_STEP -> world.store.stepWallClock(time.between(-3600, 3600) * SECOND);
     }

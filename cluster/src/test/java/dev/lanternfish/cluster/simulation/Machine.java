@@ -10,6 +10,10 @@ final class Machine {
   final Role role;
   final Path toGateway = new Path();
   final Path toStore = new Path();
+
+  /** Until then its worker has nothing to send. */
+  long idleUntil;
+
   private final World world;
   private Node node;
   private int lives;

@@ -10,6 +10,7 @@ import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -79,9 +80,9 @@ class RateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"kill", "powerLoss", "pause", "loseStore"})
-  void losingTheKeeperDoesNotDipTheRate(String fault) {
-    start(perSecond(2000), 8, () -> 100);
+  @CsvSource({"kill, 1", "powerLoss, 1", "pause, 1", "loseStore, 1", "kill, 60"})
+  void losingTheKeeperDoesNotDipTheRate(String fault, int window) {
+    start(perWindow(2000, window), 8, () -> 100);
     for (int round = 0; round < 10; round++) {
       Machine keeper = world.keeper();
       switch (fault) {
@@ -100,10 +101,7 @@ class RateTest {
   @CsvSource({"1, 0.96", "60, 0.95"})
   void aWorkerKilledEveryHalfMinuteCostsLittle(int window, double least) {
     long perSecond = 4000;
-    start(
-        window == 1 ? perSecond(perSecond) : new Quota(NONE, 60 * perSecond, NONE, NONE),
-        8,
-        () -> 1);
+    start(perWindow(perSecond, window), 8, () -> 1);
     long sent = 0;
     for (Machine worker : world.withRole(Role.WORKER).subList(0, 6)) {
       worker.kill(false);
@@ -113,6 +111,23 @@ class RateTest {
     double use = sent / 180.0 / perSecond;
     report("a kill every 30 s, window of %d s: %.2f%% used", window, 100 * use);
     assertThat(use).isGreaterThan(least);
+  }
+
+  @Test
+  void anIdleClusterStartsAtFullPaceAndHasPermitsSoonAfterACrash() {
+    startIdle(perSecond(FULL), 8);
+    world.machines.forEach(machine -> machine.kill(true));
+    world.machines.forEach(Machine::start);
+    run(4);
+    assertThat(world.withRole(Role.WORKER))
+        .allSatisfy(
+            worker ->
+                Objects.requireNonNull(worker.node().control.permits(World.GATEWAY).tryAcquire(1))
+                    .finished());
+
+    run(16);
+    beginSending(() -> 100);
+    assertThat(run(1).size()).isGreaterThan((int) (0.98 * FULL));
   }
 
   @Test
@@ -186,12 +201,25 @@ class RateTest {
     return new Quota(requests, NONE, NONE, NONE);
   }
 
+  private static Quota perWindow(long perSecond, int window) {
+    return window == 1 ? perSecond(perSecond) : new Quota(NONE, 60 * perSecond, NONE, NONE);
+  }
+
   private void start(Quota quota, int workers, LongSupplier tokens) {
+    startIdle(quota, workers);
+    beginSending(tokens);
+    run(6);
+  }
+
+  private void startIdle(Quota quota, int workers) {
     world = new World(1, Bug.NONE, Dealer.DEFAULT, quota);
     quotas = new QuotaCheck(world);
-    Sender.install(world, tokens, MILLISECOND);
     world.start(2, workers);
-    run(8);
+    run(2);
+  }
+
+  private void beginSending(LongSupplier tokens) {
+    Sender.install(world, tokens, MILLISECOND);
   }
 
   private List<Arrival> run(int seconds) {

@@ -44,6 +44,10 @@ final class Sender {
   }
 
   private void sendWhatIsAllowed() {
+    if (time.now() < node.machine.idleUntil) {
+      node.after(node.machine.idleUntil - time.now(), this::sendWhatIsAllowed);
+      return;
+    }
     permits.setReachable(node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
     for (Permit permit; (permit = permits.tryAcquire(nextTokens)) != null; ) {
       send(permit, nextTokens);

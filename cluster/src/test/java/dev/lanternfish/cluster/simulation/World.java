@@ -45,9 +45,10 @@ final class World {
         new Gateway(GATEWAY, url, quota, null, Duration.ofMinutes(1), Gateway.Http.AUTO));
   }
 
-  /** Runs a program on every node from now on, at each start. */
+  /** Runs a program on every node that is up, and at each start from now on. */
   void install(Consumer<Node> program) {
     programs.add(program);
+    machines.stream().filter(Machine::isUp).map(Machine::node).forEach(program);
   }
 
   void start(int coordinators, int workers) {
