@@ -33,51 +33,60 @@ final class Grantor {
     this.environment = environment;
   }
 
-  Grant grant(String id, @Nullable BooleanSupplier fresh) {
+  /** Takes effect at once, on any thread: a holder's query may overtake a queued task. */
+  synchronized Grant grant(String id, @Nullable BooleanSupplier fresh) {
     var statement = new Running(id);
-    environment.execute(
-        () -> {
-          running.put(id, statement);
-          conditions.compute(id, (_, _) -> fresh);
-        });
+    running.put(id, statement);
+    conditions.compute(id, (_, _) -> fresh);
     return statement;
   }
 
   void onQuery(Peer holder, StatementsQuery query) {
-    boolean afresh = query.cursor() < Math.max(0, endCount - ENDS_KEPT);
     List<String> ended = new ArrayList<>();
-    for (long end = afresh ? endCount : query.cursor(); end < endCount; end++) {
-      String id = ends[(int) (end % ENDS_KEPT)];
-      Running again = running.get(id);
-      if (again == null) {
-        ended.add(id);
-      } else {
-        again.holders.add(holder);
-      }
-    }
     List<String> confirmed = new ArrayList<>();
-    for (String id : query.unconfirmed()) {
-      Running statement = running.get(id);
-      if (statement == null) {
-        ended.add(id);
-      } else {
-        statement.holders.add(holder);
-        confirmed.add(id);
+    Map<String, BooleanSupplier> toCheck;
+    boolean afresh;
+    long cursor;
+    synchronized (this) {
+      cursor = endCount;
+      afresh = query.cursor() < Math.max(0, cursor - ENDS_KEPT);
+      for (long end = afresh ? cursor : query.cursor(); end < cursor; end++) {
+        String id = ends[(int) (end % ENDS_KEPT)];
+        if (!addHolder(id, holder)) {
+          ended.add(id);
+        }
       }
+      query.unconfirmed().forEach(id -> (addHolder(id, holder) ? confirmed : ended).add(id));
+      toCheck = new LinkedHashMap<>(conditions);
     }
-    List<String> withheld =
-        conditions.entrySet().stream()
-            .filter(condition -> !condition.getValue().getAsBoolean())
-            .map(Map.Entry::getKey)
-            .toList();
+    // Outside the lock, since a condition may take locks of its own.
+    toCheck.values().removeIf(BooleanSupplier::getAsBoolean);
+    List<String> withheld = List.copyOf(toCheck.keySet());
     environment.send(
-        holder,
-        new StatementsAnswer(query.askedAt(), endCount, afresh, confirmed, ended, withheld));
+        holder, new StatementsAnswer(query.askedAt(), cursor, afresh, confirmed, ended, withheld));
+  }
+
+  /** Says whether the statement runs. An id that has ended may have been granted again. */
+  private boolean addHolder(String id, Peer holder) {
+    Running statement = running.get(id);
+    if (statement != null) {
+      statement.holders.add(holder);
+    }
+    return statement != null;
+  }
+
+  private synchronized void end(Running statement) {
+    if (running.remove(statement.id, statement)) {
+      conditions.remove(statement.id);
+      ends[(int) (endCount++ % ENDS_KEPT)] = statement.id;
+      environment.execute(
+          () -> statement.holders.forEach(peer -> environment.send(peer, new StatementEnded())));
+    }
   }
 
   private final class Running implements Grant {
-    private final String id;
-    private final Set<Peer> holders = new LinkedHashSet<>();
+    final String id;
+    final Set<Peer> holders = new LinkedHashSet<>();
 
     Running(String id) {
       this.id = id;
@@ -85,15 +94,7 @@ final class Grantor {
 
     @Override
     public void close() {
-      environment.execute(this::end);
-    }
-
-    private void end() {
-      if (running.remove(id, this)) {
-        conditions.remove(id);
-        ends[(int) (endCount++ % ENDS_KEPT)] = id;
-        holders.forEach(holder -> environment.send(holder, new StatementEnded()));
-      }
+      end(this);
     }
   }
 }

@@ -27,7 +27,7 @@ final class Meter {
 
   Meter(Limit limit) {
     coolingNanos = limit.cooling();
-    step = Math.max(1, limit.window() / STEPS);
+    step = Math.max(1, coolingNanos / STEPS);
   }
 
   void spend(long amount) {

@@ -13,7 +13,9 @@ import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -28,9 +30,11 @@ final class Node implements Environment {
   private final World world;
   private final long clockOrigin;
   private final double drift;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
   private Catalog catalog;
   private long diedAt = Long.MAX_VALUE;
   private long pausedUntil;
+  private long lastTaskAt;
 
   Node(World world, Machine machine, Member member) {
     this.world = world;
@@ -87,7 +91,11 @@ final class Node implements Environment {
 
   @Override
   public void execute(Runnable task) {
-    after(0, task);
+    // Tasks keep their order, but a busy thread may read messages first.
+    long lag = world.time.chance(0.1) ? world.time.between(0, 20 * MILLISECOND) : 0;
+    lastTaskAt = Math.max(lastTaskAt, world.time.now() + lag);
+    tasks.add(task);
+    after(lastTaskAt - world.time.now(), () -> tasks.remove().run());
   }
 
   @Override

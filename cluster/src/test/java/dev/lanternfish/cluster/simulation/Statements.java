@@ -47,7 +47,9 @@ final class Statements {
       Machine worker = time.anyOf(world.withRole(Role.WORKER));
       if (worker.isUp()) {
         Node holder = worker.node();
-        holder.after(time.between(0, SECOND), () -> new Watch(holder, statement).probe());
+        holder.after(
+            time.chance(0.5) ? 0 : time.between(0, SECOND),
+            () -> new Watch(holder, statement).probe());
       }
     }
     coordinator.after(time.between(0, 2 * meanGap), () -> begin(coordinator));
