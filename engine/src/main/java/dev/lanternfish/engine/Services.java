@@ -1,4 +1,5 @@
 package dev.lanternfish.engine;
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.activity.DailyLimits;
 
 import dev.lanternfish.calls.ModelCalls;
@@ -22,4 +23,13 @@ public record Services(
     ModelCalls calls,
     Coordinators coordinators,
     Activities activities,
-    UsageLedger usage, DailyLimits limits) {}
+    UsageLedger usage, DailyLimits limits) {
+  public Work begin() {
+    return new Work(tables.begin(), storage);
+  }
+
+  /** Starts a transaction on a version of the catalog that is pinned. */
+  public Work beginAt(long catalogVersion) {
+    return new Work(tables.beginAt(catalogVersion), storage);
+  }
+}

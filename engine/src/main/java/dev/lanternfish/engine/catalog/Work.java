@@ -1,4 +1,7 @@
 package dev.lanternfish.engine.catalog;
+import org.jspecify.annotations.Nullable;
+import io.trino.spi.Page;
+import dev.lanternfish.tables.Storage;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -22,11 +25,11 @@ public final class Work implements AutoCloseable {
 
   private final Transaction staged;
   private final List<LongConsumer> followUps = new ArrayList<>();
-  private boolean changed;
+  private final Storage storage;
+ private @Nullable HeldRows held;
+ private boolean changed;
 
-  public Work(Transaction staged) {
-    this.staged = staged;
-  }
+  public Work(Transaction staged, Storage storage) { this.staged = staged; this.storage = storage; }
 
   /** The catalog with this transaction's own changes. */
   public Draft catalog() {
@@ -49,13 +52,31 @@ public final class Work implements AutoCloseable {
   }
 
   /** The way to stage changes to tables. */
-  public Transaction changeTables() {
+  public Transaction changeTables() { writeHeldRows();
     changed = true;
     return staged;
   }
 
   public void change(Edit edit) {
     changeTables().update(edit::changeOf);
+  }
+
+  /** Appends rows that no statement can read until {@link #writeHeldRows} is called. */
+  public void hold(Table table, Page rows) {
+    if (held == null || !held.accepts(table)) {
+      writeHeldRows(); changed = true; held = new HeldRows(table);
+    }
+    held.add(rows);
+  }
+
+  /** Returns whether there were any. */
+  public boolean writeHeldRows() {
+    HeldRows rows = held;
+    held = null;
+    if (rows != null) {
+      rows.write(staged, storage);
+    }
+    return rows != null;
   }
 
   public boolean hasChanges() {
@@ -67,11 +88,11 @@ public final class Work implements AutoCloseable {
     followUps.add(action);
   }
 
-  public Mark mark() {
+  public Mark mark() { writeHeldRows();
     return new Mark(staged.savepoint(), changed, followUps.size());
   }
 
-  public void rollbackTo(Mark mark) {
+  public void rollbackTo(Mark mark) { held = null;
     staged.rollbackTo(mark.savepoint());
     changed = mark.changed();
     followUps.subList(mark.followUps(), followUps.size()).clear();
@@ -88,7 +109,8 @@ public final class Work implements AutoCloseable {
     if (!changed) {
       return List.of();
     }
-    // A step also runs when it is staged, on a snapshot that may be older than what it checks.
+    writeHeldRows();
+ // A step also runs when it is staged, on a snapshot that may be older than what it checks.
     var committing = new AtomicBoolean();
     staged.update(latest -> committing.get() ? last.changeOf(latest) : Change.NONE);
     committing.set(true);

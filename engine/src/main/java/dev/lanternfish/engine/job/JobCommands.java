@@ -76,7 +76,7 @@ public final class JobCommands {
           "at most " + MAX_RUNNING + " jobs can run at once");
     }
     // The open transaction protects the snapshot until the job's pin does.
-    try (var trial = new Work(scope.services().tables().begin())) {
+    try (var trial = scope.services().begin()) {
       JobDefinition definition = check(statement, trial);
       var job =
           new JobEntry(

@@ -117,7 +117,7 @@ final class JobRun {
   }
 
   private void writeAndCommit(BooleanSupplier fresh) {
-    try (var work = new Work(services.tables().beginAt(definition.catalogVersion()))) {
+    try (var work = services.beginAt(definition.catalogVersion())) {
       var caller = new JobCaller(services.catalog(), job.user(), definition, work, fresh);
       var statement = (DataStatement) SqlParser.parse(definition.sql()).getFirst();
       new Writes(new Scope(services, caller, activity, definition.parameters())).run(statement);

@@ -31,7 +31,8 @@ final class BindingEffects {
   /** Returns whether the statement must be bound again, which then performs its actions. */
   boolean prepare(Scope scope, BoundStatement bound) {
     if (hasActions) {
-      if (!isListOfConstants(bound)) {
+      // Only there is each action sure to be evaluated, and just once.
+ if (!LiteralRows.isListOfConstants(bound)) {
         throw SqlException.unsupported(
             "set_config, pg_cancel_backend or pg_terminate_backend outside a plain SELECT list");
       }
@@ -49,18 +50,4 @@ final class BindingEffects {
     return false;
   }
 
-  /** Only there is each action sure to be evaluated, and just once. */
-  private static boolean isListOfConstants(BoundStatement bound) {
-    if (!(bound instanceof BoundStatement.Rows rows)) {
-      return false;
-    }
-    Rel rel = rows.query().rel();
-    List<Term> terms = new ArrayList<>(rows.query().outputs());
-    while (rel instanceof Rel.Compute compute) {
-      compute.assignments().forEach(assignment -> terms.add(assignment.value()));
-      rel = compute.input();
-    }
-    return rel.equals(Rel.ONE_ROW)
-        && terms.stream().allMatch(term -> term instanceof Term.Literal || term instanceof Variable);
-  }
 }

@@ -58,7 +58,14 @@ public final class Queries {
     var effects = new BindingEffects();
     Supplier<BoundStatement> bind = () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
     BoundStatement bound = bind.get();
-    return effects.prepare(scope, bound) ? bind.get() : bound;
+    boolean stale = !LiteralRows.isInsertOf(bound) && scope.transaction().writeHeldRows();
+    return effects.prepare(scope, bound) || stale ? bind.get() : bound;
+  }
+
+
+  /** Runs a query for its pages. */
+  RowStream stream(Query query) {
+    return start(plan(query, null, Long.MAX_VALUE), Map.of());
   }
 
   /**

@@ -71,7 +71,9 @@ public final class StatementCatalog implements CatalogView {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
-          .map(dependency -> withColumns(relationAt(dependency.target()), dependency.columns()));
+          .map(dependency -> withColumns(relationAt(dependency.target()), dependency.columns()))
+          // The catalog functions that the view calls may read other tables than they did then.
+          .or(() -> BuiltInTables.find(name).map(_ -> relationAt(name)));
     }
     Optional<Relation> found = scope.names().resolve(name).map(this::relationAt);
     found.ifPresent(

@@ -39,7 +39,8 @@ public final class Writes {
           case BoundStatement.Rows bound ->
               append(
                   create((DataStatement.CreateTableAs) statement, bound), bound.query(), Map.of());
-          case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
+          case BoundStatement.Append bound when LiteralRows.isInsertOf(bound) -> hold(bound);
+ case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     scope.activity().countRows(rows);
@@ -89,6 +90,17 @@ public final class Writes {
       scope.transaction().changeTables().append(table.name(), files);
     }
     return files.stream().mapToLong(WrittenFile::rows).sum();
+  }
+
+  private long hold(BoundStatement.Append bound) {
+    Table table = table(bound.table());
+    RowStream stream = queries.stream(bound.query());
+    long rows = 0;
+    for (Page page = stream.next(); page != null; page = stream.next()) {
+      scope.transaction().hold(table, page);
+      rows += page.getPositionCount();
+    }
+    return rows;
   }
 
   private long rewrite(BoundStatement.Rewrite bound) {

@@ -114,7 +114,10 @@ final class Dispatcher {
     return switch (statement) {
       case DataStatement.Query query -> new Queries(scope).select(query, maxRows);
       case DataStatement write -> new Result.Command(new Writes(scope).run(write));
-      case SchemaStatement ddl -> new Result.Command(new SchemaCommands(scope).run(ddl));
+      case SchemaStatement ddl -> {
+        scope.transaction().writeHeldRows();
+        yield new Result.Command(new SchemaCommands(scope).run(ddl));
+      }
       case ModelStatement ddl -> new Result.Command(new ModelCommands(scope).run(ddl));
       case AccessStatement ddl -> new Result.Command(new AccessCommands(scope).run(ddl));
       case JobStatement job -> new JobCommands(scope, jobs).run(job);

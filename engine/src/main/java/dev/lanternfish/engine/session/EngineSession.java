@@ -62,7 +62,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     this.key = key;
     this.client = client;
     this.onClose = onClose;
-    transaction = new TransactionBlock(services.tables(), this, settings);
+    transaction = new TransactionBlock(services::begin, this, settings);
     dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
     runner = new PortalRunner(this, services.activities(), client, dispatcher);
     statements =

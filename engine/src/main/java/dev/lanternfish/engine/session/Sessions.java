@@ -135,7 +135,7 @@ public final class Sessions {
   }
 
   private void dropContents(String schema) {
-    try (var work = new Work(services.tables().begin())) {
+    try (var work = services.begin()) {
       RelationCommands.dropContents(work, schema);
       work.commit(_ -> {});
     } catch (SqlException e) {

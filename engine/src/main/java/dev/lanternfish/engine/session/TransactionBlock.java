@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.session;
+import java.util.function.Supplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +36,7 @@ final class TransactionBlock {
     void notice(Notice notice);
   }
 
-  private final Tables tables;
+  private final Supplier<Work> begin;
   private final Host host;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Status status = Status.IDLE;
@@ -45,8 +46,8 @@ final class TransactionBlock {
   private @Nullable Work work;
   private boolean stale;
 
-  TransactionBlock(Tables tables, Host host, SessionSettings settings) {
-    this.tables = tables;
+  TransactionBlock(Supplier<Work> begin, Host host, SessionSettings settings) {
+    this.begin = begin;
     this.host = host;
     this.settings = settings;
     this.settingsAtStart = settings;
@@ -88,7 +89,7 @@ final class TransactionBlock {
   /** The store is read only once a statement needs the catalog. */
   Work work() {
     if (work == null) {
-      work = new Work(tables.begin());
+      work = begin.get();
     } else if (stale) {
       work.refresh();
     }
