@@ -1,24 +1,20 @@
 package dev.lanternfish.engine;
-import dev.lanternfish.engine.activity.DailyLimits;
-import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.tables.RestCatalog;
 
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activities;
+import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.session.Sessions;
-import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.Backend;
 import dev.lanternfish.pgwire.CancelKey;
@@ -30,13 +26,13 @@ import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.RestCatalog;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +62,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
     var limits = new DailyLimits(catalog, coordinators, usage);
- services = new Services(
+    services =
+        new Services(
             cluster,
             catalog,
             storage,
@@ -75,7 +72,9 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
-            new Activities(coordinators, limits), usage, limits);
+            new Activities(coordinators, limits),
+            usage,
+            limits);
     calls.limitUsers(limits::room);
     jobs = new Jobs(services);
     sessions = new Sessions(services, jobs);
@@ -146,19 +145,24 @@ public final class Coordinator implements Backend, AutoCloseable {
    * @param parameters the values of $1, $2 and so on, as text
    */
   public QueryResult query(String user, String sql, int maxRows, String... parameters) {
-    return new LocalStatement(sql, maxRows, List.of(parameters)).run(client -> sessions.open(user, Map.of(), client));
+    return new LocalStatement(sql, maxRows, List.of(parameters))
+        .run(client -> sessions.open(user, Map.of(), client));
   }
 
   /** As {@link #query}, for a poll: it returns all rows, and system.queries does not list it. */
   public QueryResult inspect(String user, String sql, String... parameters) {
-    return new LocalStatement(sql, 0, List.of(parameters)).run(client -> sessions.openUnlisted(user, client));
+    return new LocalStatement(sql, 0, List.of(parameters))
+        .run(client -> sessions.openUnlisted(user, client));
   }
 
-  /** Answers a request to the Iceberg REST catalog, which shows the tables that the user may read. */
+  /**
+   * Answers a request to the Iceberg REST catalog, which shows the tables that the user may read.
+   */
   public RestCatalog.Response icebergCatalog(String user, String method, String target) {
     var catalog = new Draft(services.catalog().snapshot());
     Principal principal = Principal.of(catalog, user);
-    return new RestCatalog(services.tables()).handle(method, target, table -> principal.mayRead(catalog, table));
+    return new RestCatalog(services.tables())
+        .handle(method, target, table -> principal.mayRead(catalog, table));
   }
 
   /** Leaves its jobs to another coordinator. */

@@ -1,17 +1,18 @@
 package dev.lanternfish.engine;
-import java.util.ArrayList;
-import dev.lanternfish.pgwire.Client;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import dev.lanternfish.core.expr.Expr;
-import java.util.function.Function;
-import java.util.List;
-import dev.lanternfish.pgwire.Session;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 
 /** One statement from a caller in this process, such as the console, in a session of its own. */
 record LocalStatement(String sql, int maxRows, List<String> parameters) {
@@ -20,7 +21,8 @@ record LocalStatement(String sql, int maxRows, List<String> parameters) {
     var client = new CollectingClient();
     Session session = open.apply(client);
     // On another thread, since an interrupt would close whatever file or socket it is using.
-    var done = CompletableFuture.runAsync(() -> execute(session, client), Thread.ofVirtual()::start);
+    var done =
+        CompletableFuture.runAsync(() -> execute(session, client), Thread.ofVirtual()::start);
     try {
       try {
         done.get();

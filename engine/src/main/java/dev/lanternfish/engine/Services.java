@@ -1,11 +1,11 @@
 package dev.lanternfish.engine;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.activity.DailyLimits;
 
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.engine.activity.Activities;
+import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;
@@ -23,7 +23,8 @@ public record Services(
     ModelCalls calls,
     Coordinators coordinators,
     Activities activities,
-    UsageLedger usage, DailyLimits limits) {
+    UsageLedger usage,
+    DailyLimits limits) {
   public Work begin() {
     return new Work(tables.begin(), storage);
   }

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.activity;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
@@ -10,7 +10,6 @@ import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.net.Method;
 import io.micrometer.core.instrument.Metrics;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +68,7 @@ public final class Activities {
       return false;
     }
     limits.settle(activity);
- if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
+    if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
     if (running.contains(activity)) {
@@ -89,7 +88,13 @@ public final class Activities {
     Metrics.counter("lanternfish.statements", "state", state).increment();
     if (!ended.sites().isEmpty()) {
       String code = ended.failure() == null ? "" : " with " + ended.failure().state().code();
-      LOG.info("Statement {} of {} {}{}: {}", ended.id(), ended.user(), state, code, ended.progress().calls());
+      LOG.info(
+          "Statement {} of {} {}{}: {}",
+          ended.id(),
+          ended.user(),
+          state,
+          code,
+          ended.progress().calls());
     }
   }
 

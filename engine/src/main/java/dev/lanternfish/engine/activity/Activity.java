@@ -174,10 +174,10 @@ public final class Activity {
       return false;
     }
     detach();
-    failure = error == null ? null : Failure.of(error); ended = Instant.now();
+    failure = error == null ? null : Failure.of(error);
+    ended = Instant.now();
     return true;
   }
-
 
   public Progress progress() {
     double fraction = 0;

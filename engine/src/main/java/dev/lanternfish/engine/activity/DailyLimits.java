@@ -1,20 +1,22 @@
 package dev.lanternfish.engine.activity;
-import dev.lanternfish.store.catalog.Catalog;
-import java.util.concurrent.ConcurrentHashMap;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.store.catalog.Catalog;
 import java.util.Map;
 import java.util.Optional;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import static java.util.Objects.requireNonNullElse;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds users to their {@code daily_model_cost} across coordinators. A coordinator spends only what
@@ -45,13 +47,15 @@ public final class DailyLimits {
     if (publishRoom(user) <= 0) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "the daily_model_cost of user \"%s\" is spent, or reserved by their other statements".formatted(user));
+          "the daily_model_cost of user \"%s\" is spent, or reserved by their other statements"
+              .formatted(user));
     }
   }
 
   /** What the user has not yet spent today, if there is a limit. */
   public Optional<Double> costLeft(String user) {
-    return limit(cached(), user).map(limit -> limit - UsageEntry.cost(ledger.current(cached(), user).byModel()));
+    return limit(cached(), user)
+        .map(limit -> limit - UsageEntry.cost(ledger.current(cached(), user).byModel()));
   }
 
   /**
@@ -70,7 +74,9 @@ public final class DailyLimits {
         UsageEntry entry = ledger.current(cached(), user);
         double reserved = entry.reserved(self());
         double available = available(cached(), entry);
-        if (spending.contains(user) ? reserved < available / 4 || reserved > available : reserved > 0) {
+        if (spending.contains(user)
+            ? reserved < available / 4 || reserved > available
+            : reserved > 0) {
           reserve(user, 0);
         }
       }
@@ -78,9 +84,13 @@ public final class DailyLimits {
     }
   }
 
-  /** Counts the last of an ended statement's calls, before its client can start another elsewhere. */
+  /**
+   * Counts the last of an ended statement's calls, before its client can start another elsewhere.
+   */
   void settle(Activity activity) {
-    if (!ledger.settle(activity)) { return; }
+    if (!ledger.settle(activity)) {
+      return;
+    }
     publishRoom(activity.user());
     try {
       if (limit(cached(), activity.user()).isPresent()) {
@@ -97,7 +107,10 @@ public final class DailyLimits {
           UsageEntry entry = ledger.current(draft, user);
           double available = ledger.runningCosts().containsKey(user) ? available(draft, entry) : 0;
           double wanted = Math.max(available / 2, entry.reserved(self()) + more);
-          draft.put(UsageEntry.KEYSPACE, entry.key(), entry.withReserved(self(), Math.min(wanted, available)));
+          draft.put(
+              UsageEntry.KEYSPACE,
+              entry.key(),
+              entry.withReserved(self(), Math.min(wanted, available)));
         };
     catalog.commit(edit::changeOf);
   }
@@ -109,7 +122,11 @@ public final class DailyLimits {
             .filter(peer -> peer.incarnation() != self())
             .mapToDouble(peer -> entry.reserved(peer.incarnation()))
             .sum();
-    return Math.max(0, limit(draft, entry.user()).orElse(0.0) - UsageEntry.cost(entry.byModel()) - reservedElsewhere);
+    return Math.max(
+        0,
+        limit(draft, entry.user()).orElse(0.0)
+            - UsageEntry.cost(entry.byModel())
+            - reservedElsewhere);
   }
 
   /** Returns what is reserved and not yet spent. */
@@ -121,7 +138,12 @@ public final class DailyLimits {
       }
       double reserved = ledger.current(cached(), user).reserved(self());
       Double running = ledger.runningCosts().get(user);
-      rooms.compute(user, (_, _) -> running == null && reserved == 0 ? null : reserved + requireNonNullElse(running, 0.0));
+      rooms.compute(
+          user,
+          (_, _) ->
+              running == null && reserved == 0
+                  ? null
+                  : reserved + requireNonNullElse(running, 0.0));
       return reserved;
     }
   }

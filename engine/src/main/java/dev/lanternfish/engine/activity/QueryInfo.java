@@ -39,6 +39,20 @@ public record QueryInfo(
   public record SiteUsage(int site, String function, String model, CallStats stats) {}
 
   QueryInfo withoutPlan() {
-    return new QueryInfo(id, coordinator, user, job, sql, state, started, ended, rows, progress, bufferedBytes, sites, failure, null);
+    return new QueryInfo(
+        id,
+        coordinator,
+        user,
+        job,
+        sql,
+        state,
+        started,
+        ended,
+        rows,
+        progress,
+        bufferedBytes,
+        sites,
+        failure,
+        null);
   }
 }

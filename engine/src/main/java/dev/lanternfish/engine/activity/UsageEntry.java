@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.activity;
+
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
@@ -14,7 +15,10 @@ import java.util.TreeMap;
  * @param ceilings the total up to which each may go, while it runs statements under a daily limit
  */
 public record UsageEntry(
-    LocalDate day, String user, Map<Long, Map<String, CallStats>> byProcess, Map<Long, Double> ceilings) {
+    LocalDate day,
+    String user,
+    Map<Long, Map<String, CallStats>> byProcess,
+    Map<Long, Double> ceilings) {
   static final Keyspace<UsageEntry> KEYSPACE = Keyspace.of("usage", UsageEntry.class);
 
   static UsageEntry read(Draft catalog, LocalDate day, String user) {
@@ -32,7 +36,10 @@ public record UsageEntry(
 
   public Map<String, CallStats> byModel() {
     Map<String, CallStats> totals = new TreeMap<>();
-    byProcess.values().forEach(models -> models.forEach((model, used) -> totals.merge(model, used, CallStats::plus)));
+    byProcess
+        .values()
+        .forEach(
+            models -> models.forEach((model, used) -> totals.merge(model, used, CallStats::plus)));
     return totals;
   }
 

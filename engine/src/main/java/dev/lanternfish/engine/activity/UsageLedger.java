@@ -1,19 +1,21 @@
 package dev.lanternfish.engine.activity;
+
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.time.LocalDate;
 import java.util.Map;
-import dev.lanternfish.net.Method;
 import java.util.Set;
 import java.util.TreeMap;
-import java.time.ZoneOffset;
-import static java.util.Objects.requireNonNullElse;
 
 /** Adds up spending by day, user and model. Thread-safe. */
 public final class UsageLedger {
@@ -45,7 +47,9 @@ public final class UsageLedger {
     Set<Account> saving;
     synchronized (this) {
       counted.keySet().forEach(this::count);
-      totals.keySet().removeIf(account -> account.day().isBefore(today()) && !unsaved.contains(account));
+      totals
+          .keySet()
+          .removeIf(account -> account.day().isBefore(today()) && !unsaved.contains(account));
       saving = Set.copyOf(unsaved);
       unsaved.clear();
     }
@@ -54,7 +58,9 @@ public final class UsageLedger {
     }
     Edit edit =
         draft ->
-            saving.stream().map(account -> entry(draft, account)).toList()
+            saving.stream()
+                .map(account -> entry(draft, account))
+                .toList()
                 .forEach(entry -> draft.put(UsageEntry.KEYSPACE, entry.key(), entry));
     try {
       catalog.commit(edit::changeOf);
@@ -89,12 +95,20 @@ public final class UsageLedger {
   }
 
   /** Counts the last of an ended statement's calls. Returns false if it was not followed. */
- synchronized boolean settle(Activity activity) { if (!counted.containsKey(activity)) { return false; } count(activity); counted.remove(activity); return true; }
+  synchronized boolean settle(Activity activity) {
+    if (!counted.containsKey(activity)) {
+      return false;
+    }
+    count(activity);
+    counted.remove(activity);
+    return true;
+  }
 
   /** The users who have statements running here, with what those have cost so far. */
   synchronized Map<String, Double> runningCosts() {
     Map<String, Double> costs = new HashMap<>();
-    counted.forEach((activity, used) -> costs.merge(activity.user(), UsageEntry.cost(used), Double::sum));
+    counted.forEach(
+        (activity, used) -> costs.merge(activity.user(), UsageEntry.cost(used), Double::sum));
     return costs;
   }
 
@@ -118,7 +132,9 @@ public final class UsageLedger {
       var account = new Account(today(), activity.user());
       Map<String, CallStats> sum = new TreeMap<>(totals.getOrDefault(account, Map.of()));
       now.forEach(
-          (model, used) -> sum.merge(model, used.minus(before.getOrDefault(model, CallStats.ZERO)), CallStats::plus));
+          (model, used) ->
+              sum.merge(
+                  model, used.minus(before.getOrDefault(model, CallStats.ZERO)), CallStats::plus));
       totals.put(account, sum);
       unsaved.add(account);
     }

@@ -1,13 +1,14 @@
 package dev.lanternfish.engine.catalog;
-import java.util.ArrayList;
-import java.util.List;
-import io.trino.spi.Page;
-import dev.lanternfish.tables.PageSink;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.PageSink;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.Transaction;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The rows of consecutive {@code INSERT ... VALUES} into one table, not yet in a file. Drivers send

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.catalog;
-import dev.lanternfish.tables.TableName;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.tables.TableName;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -33,9 +33,13 @@ public record Principal(String name, boolean administrator, Set<String> roles) {
   }
 
   public boolean mayRead(Draft catalog, TableName table) {
-    return catalog.get(Keyspace.SCHEMAS, table.schema()).filter(schema -> may(Privilege.USAGE, schema.access()))
-        .flatMap(schema -> catalog.get(Keyspace.RELATIONS, Keyspace.path(schema.name(), table.name())))
-        .filter(relation -> may(Privilege.SELECT, relation.access())).isPresent();
+    return catalog
+        .get(Keyspace.SCHEMAS, table.schema())
+        .filter(schema -> may(Privilege.USAGE, schema.access()))
+        .flatMap(
+            schema -> catalog.get(Keyspace.RELATIONS, Keyspace.path(schema.name(), table.name())))
+        .filter(relation -> may(Privilege.SELECT, relation.access()))
+        .isPresent();
   }
 
   /** Whether this user may see and cancel the statements of that one. */

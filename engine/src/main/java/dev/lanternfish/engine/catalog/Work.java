@@ -1,18 +1,18 @@
 package dev.lanternfish.engine.catalog;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
-import dev.lanternfish.tables.Storage;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.Transaction;
+import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +26,13 @@ public final class Work implements AutoCloseable {
   private final Transaction staged;
   private final List<LongConsumer> followUps = new ArrayList<>();
   private final Storage storage;
- private @Nullable HeldRows held;
- private boolean changed;
+  private @Nullable HeldRows held;
+  private boolean changed;
 
-  public Work(Transaction staged, Storage storage) { this.staged = staged; this.storage = storage; }
+  public Work(Transaction staged, Storage storage) {
+    this.staged = staged;
+    this.storage = storage;
+  }
 
   /** The catalog with this transaction's own changes. */
   public Draft catalog() {
@@ -52,7 +55,8 @@ public final class Work implements AutoCloseable {
   }
 
   /** The way to stage changes to tables. */
-  public Transaction changeTables() { writeHeldRows();
+  public Transaction changeTables() {
+    writeHeldRows();
     changed = true;
     return staged;
   }
@@ -64,7 +68,9 @@ public final class Work implements AutoCloseable {
   /** Appends rows that no statement can read until {@link #writeHeldRows} is called. */
   public void hold(Table table, Page rows) {
     if (held == null || !held.accepts(table)) {
-      writeHeldRows(); changed = true; held = new HeldRows(table);
+      writeHeldRows();
+      changed = true;
+      held = new HeldRows(table);
     }
     held.add(rows);
   }
@@ -88,11 +94,13 @@ public final class Work implements AutoCloseable {
     followUps.add(action);
   }
 
-  public Mark mark() { writeHeldRows();
+  public Mark mark() {
+    writeHeldRows();
     return new Mark(staged.savepoint(), changed, followUps.size());
   }
 
-  public void rollbackTo(Mark mark) { held = null;
+  public void rollbackTo(Mark mark) {
+    held = null;
     staged.rollbackTo(mark.savepoint());
     changed = mark.changed();
     followUps.subList(mark.followUps(), followUps.size()).clear();
@@ -110,7 +118,7 @@ public final class Work implements AutoCloseable {
       return List.of();
     }
     writeHeldRows();
- // A step also runs when it is staged, on a snapshot that may be older than what it checks.
+    // A step also runs when it is staged, on a snapshot that may be older than what it checks.
     var committing = new AtomicBoolean();
     staged.update(latest -> committing.get() ? last.changeOf(latest) : Change.NONE);
     committing.set(true);

@@ -8,7 +8,6 @@ import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;

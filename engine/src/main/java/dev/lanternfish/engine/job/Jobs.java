@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this coordinator's runs in step with the catalog: it runs exactly the jobs that name it as
- * their holder. The keeper also takes over the jobs whose holders no longer claim them.
+ * their holder. It also takes over the jobs whose holders no longer claim them.
  */
 public final class Jobs {
   /** How often {@link #reconcile} and {@link #watchHolders} must be called. */
@@ -32,24 +32,16 @@ public final class Jobs {
   /** A holder that has not read the catalog for this long may have missed a cancel, and pauses. */
   private static final Duration FRESHNESS = Duration.ofMillis(2500);
 
-  private static final Duration TAKEOVER = Duration.ofSeconds(5);
-  private static final Duration TAKEOVER_OF_DEAD = Duration.ofSeconds(1);
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
-  private static final Method<Boolean, Claim[]> CLAIMS =
-      new Method<>("jobs.claims", Boolean.class, Claim[].class, Coordinators.TIMEOUT);
+  private static final Method<Boolean, JobEntry[]> CLAIMS =
+      new Method<>("jobs.claims", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
   private static final Method<String, Boolean> CHANGED =
       new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
 
-  /** A holder's word that it runs a job, with the job's latest figures. */
-  record Claim(JobEntry job) {}
-
-  /** When a job that another coordinator holds was first seen, or last claimed. */
-  private record Sighting(JobEntry job, long nanos) {}
-
   private final Services services;
   private final Map<String, JobRun> runs = new ConcurrentHashMap<>();
-  private final Map<String, Sighting> sightings = new ConcurrentHashMap<>();
+  private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
@@ -82,28 +74,14 @@ public final class Jobs {
     }
   }
 
-  /** Asks other holders about their jobs. On the keeper, takes over those long unclaimed. */
+  /** Asks other holders about their jobs, and takes over those that are no longer claimed. */
   public void watchHolders() {
     Coordinators coordinators = services.coordinators();
     List<JobEntry> others = runningJobs().stream().filter(job -> !isOurs(job)).toList();
-    sightings.values().removeIf(seen -> others.stream().noneMatch(job -> job.isHeldBy(seen.job())));
-    others.stream()
-        .map(JobEntry::holder)
-        .distinct()
-        .forEach(
-            peer ->
-                coordinators
-                    .ask(peer, CLAIMS, true)
-                    .thenAccept(claims -> claims.ifPresent(this::heard)));
-    for (JobEntry job : others) {
-      Sighting seen =
-          sightings.computeIfAbsent(job.name(), _ -> new Sighting(job, System.nanoTime()));
-      Duration patience = coordinators.peers().contains(job.holder()) ? TAKEOVER : TAKEOVER_OF_DEAD;
-      // Only the keeper, or two coordinators that cannot reach each other would take turns forever.
-      if (coordinators.isKeeper() && System.nanoTime() - seen.nanos() > patience.toNanos()) {
-        takeOver(seen.job());
-      }
-    }
+    others.stream().map(JobEntry::holder).distinct().forEach(this::askForClaims);
+    takeovers
+        .due(others, new Takeovers.View(coordinators.isKeeper(), coordinators.peers()))
+        .forEach(this::takeOver);
   }
 
   /** Saves the figures of the running jobs, for the coordinator that may have to take them over. */
@@ -130,7 +108,7 @@ public final class Jobs {
     Map<String, Progress> live = new HashMap<>();
     scope.services().coordinators().askAll(CLAIMS, true).stream()
         .flatMap(Arrays::stream)
-        .forEach(claim -> live.put(claim.job().queryId(), claim.job().progress()));
+        .forEach(claim -> live.put(claim.queryId(), claim.progress()));
     Principal viewer = scope.principal();
     return new Draft(scope.services().catalog().snapshot())
         .list(JobEntry.KEYSPACE).stream()
@@ -153,11 +131,7 @@ public final class Jobs {
   /** The latest figures that this coordinator has heard. */
   Progress progress(JobEntry job) {
     JobRun run = runs.get(job.name());
-    Sighting seen = sightings.get(job.name());
-    if (run != null && job.isHeldBy(run.job())) {
-      return run.progress();
-    }
-    return seen == null ? job.progress() : seen.job().progress();
+    return run != null && job.isHeldBy(run.job()) ? run.progress() : takeovers.progress(job);
   }
 
   /**
@@ -212,22 +186,26 @@ public final class Jobs {
     reconcile();
   }
 
-  private void heard(Claim[] claims) {
-    for (Claim claim : claims) {
-      sightings.computeIfPresent(
-          claim.job().name(),
-          (_, seen) ->
-              claim.job().isHeldBy(seen.job())
-                  ? new Sighting(claim.job(), System.nanoTime())
-                  : seen);
-    }
+  private void askForClaims(Peer holder) {
+    long asked = System.nanoTime();
+    services
+        .coordinators()
+        .ask(holder, CLAIMS, true)
+        .thenAccept(
+            claims -> {
+              if (claims.isPresent()) {
+                takeovers.answered(holder, List.of(claims.get()));
+              } else if (System.nanoTime() - asked < INTERVAL.toNanos()) {
+                takeovers.refused(holder);
+              }
+            });
   }
 
-  private Claim[] claims() {
+  private JobEntry[] claims() {
     return runs.values().stream()
         .filter(run -> isFresh() && run.isAlive())
-        .map(run -> new Claim(run.job().withProgress(run.progress())))
-        .toArray(Claim[]::new);
+        .map(run -> run.job().withProgress(run.progress()))
+        .toArray(JobEntry[]::new);
   }
 
   private boolean isFresh() {

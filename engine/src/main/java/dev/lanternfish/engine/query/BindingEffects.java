@@ -1,15 +1,11 @@
 package dev.lanternfish.engine.query;
-import java.util.ArrayList;
-import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.engine.catalog.Draft;
-import java.util.HashSet;
-import dev.lanternfish.engine.catalog.Keyspace;
-import java.util.List;
-import dev.lanternfish.plan.logical.Rel;
-import java.util.Set;
+
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.sql.BoundStatement;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * What a statement needs done before it runs, noted while it is bound. Binding alone changes
@@ -32,7 +28,7 @@ final class BindingEffects {
   boolean prepare(Scope scope, BoundStatement bound) {
     if (hasActions) {
       // Only there is each action sure to be evaluated, and just once.
- if (!LiteralRows.isListOfConstants(bound)) {
+      if (!LiteralRows.isListOfConstants(bound)) {
         throw SqlException.unsupported(
             "set_config, pg_cancel_backend or pg_terminate_backend outside a plain SELECT list");
       }
@@ -49,5 +45,4 @@ final class BindingEffects {
     }
     return false;
   }
-
 }

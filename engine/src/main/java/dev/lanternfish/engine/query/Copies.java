@@ -1,33 +1,34 @@
 package dev.lanternfish.engine.query;
-import dev.lanternfish.pgwire.BinaryCopy;
-import dev.lanternfish.sql.BoundStatement;
-import java.io.BufferedInputStream;
-import dev.lanternfish.pgwire.Client;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.engine.ddl.TableAlterations;
+import dev.lanternfish.pgwire.BinaryCopy;
+import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.Format;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.CopyWriter;
-import dev.lanternfish.pgwire.Format;
+import io.trino.spi.Page;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.store.ObjectStore;
 import java.util.Optional;
-import java.io.OutputStream;
-import io.trino.spi.Page;
-import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.engine.ddl.RelationCommands;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.tables.Table;
-import dev.lanternfish.engine.ddl.TableAlterations;
-import dev.lanternfish.tables.TableColumn;
-import dev.lanternfish.sql.statement.UtilityStatement;
+import org.jspecify.annotations.Nullable;
 
-import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 /** COPY, from and to the client or a file on the server. */
 public final class Copies {
   private static final String INPUT = "COPY input";
@@ -54,9 +55,11 @@ public final class Copies {
         new Queries(scope)
             .binder()
             .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns));
-    try (InputStream input = open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+    try (InputStream input =
+            open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
         PageSource reader = text.map(format -> format.reader(input, columns)).orElse(null)) {
-      Iterator<Page> pages = reader == null ? BinaryCopy.read(columns, input) : rows(reader).iterator();
+      Iterator<Page> pages =
+          reader == null ? BinaryCopy.read(columns, input) : rows(reader).iterator();
       long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages));
       // An end-of-data marker may come before the end of the stream, which can still be a failure.
       input.transferTo(OutputStream.nullOutputStream());
@@ -77,7 +80,8 @@ public final class Copies {
     try {
       if (copy.path() == null) {
         // Left open on a failure, so that the client does not take part of the rows for all.
-        OutputStream out = client.copyOut(rows.columns().size(), text.isPresent() ? Format.TEXT : Format.BINARY);
+        OutputStream out =
+            client.copyOut(rows.columns().size(), text.isPresent() ? Format.TEXT : Format.BINARY);
         long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
         out.close();
         return tag(count);

@@ -1,13 +1,14 @@
 package dev.lanternfish.engine.query;
-import java.util.ArrayList;
-import dev.lanternfish.sql.BoundStatement;
-import java.util.List;
-import java.util.function.Predicate;
+
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
-import java.util.stream.Stream;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.BoundStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Recognises the statements whose rows are spelled out in their own text. */
 final class LiteralRows {
@@ -22,7 +23,8 @@ final class LiteralRows {
   /** A query of one row, in which every value is already known. */
   static boolean isListOfConstants(BoundStatement statement) {
     return statement instanceof BoundStatement.Rows rows
-        && isMadeOf(rows.query(), 1, term -> term instanceof Term.Literal || term instanceof Variable);
+        && isMadeOf(
+            rows.query(), 1, term -> term instanceof Term.Literal || term instanceof Variable);
   }
 
   private static boolean isMadeOf(Query query, int maxRows, Predicate<Term> allowed) {
@@ -34,7 +36,8 @@ final class LiteralRows {
     }
     return rel instanceof Rel.Rows values
         && values.rows().size() <= maxRows
-        && Stream.concat(terms.stream(), values.rows().stream().flatMap(List::stream)).allMatch(allowed);
+        && Stream.concat(terms.stream(), values.rows().stream().flatMap(List::stream))
+            .allMatch(allowed);
   }
 
   private static boolean isLocal(Term term) {

@@ -1,22 +1,15 @@
 package dev.lanternfish.engine.query;
-import dev.lanternfish.plan.DistributedPlan;
-import java.util.HashSet;
-import com.google.common.collect.Maps;
-import java.util.Set;
-import java.util.function.Supplier;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.activity.UsageLedger;
-import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.system.BuiltInTables;
-import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
@@ -32,9 +25,12 @@ import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds, plans and runs the queries of one statement. */
@@ -56,12 +52,12 @@ public final class Queries {
   /** Binds a statement that is about to run. */
   public BoundStatement bind(DataStatement statement) {
     var effects = new BindingEffects();
-    Supplier<BoundStatement> bind = () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
+    Supplier<BoundStatement> bind =
+        () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
     BoundStatement bound = bind.get();
     boolean stale = !LiteralRows.isInsertOf(bound) && scope.transaction().writeHeldRows();
     return effects.prepare(scope, bound) || stale ? bind.get() : bound;
   }
-
 
   /** Runs a query for its pages. */
   RowStream stream(Query query) {
@@ -145,15 +141,22 @@ public final class Queries {
     };
   }
 
-  /** Read up front, since the transaction is for one thread and a cursor may outlive its snapshot. */
+  /**
+   * Read up front, since the transaction is for one thread and a cursor may outlive its snapshot.
+   */
   private Map<String, Page> readBuiltInTables(DistributedPlan plan, Set<String> otherSources) {
     Map<String, Set<Integer>> columns = new HashMap<>();
     plan.fragments().stream()
         .flatMap(fragment -> fragment.scan().stream())
         .filter(scan -> scan.source() instanceof ScanSource.Coordinator)
-        .forEach(scan -> columns.computeIfAbsent(scan.source().name(), _ -> new HashSet<>()).addAll(scan.columns()));
+        .forEach(
+            scan ->
+                columns
+                    .computeIfAbsent(scan.source().name(), _ -> new HashSet<>())
+                    .addAll(scan.columns()));
     columns.keySet().removeAll(otherSources);
-    return Maps.toMap(columns.keySet(), name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
+    return Maps.toMap(
+        columns.keySet(),
+        name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
   }
-
 }

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.query;
+
+import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.stream.Stream;
-
-import io.trino.spi.Page;
 import org.jspecify.annotations.Nullable;
 
 /** A statement's pages. Ending the statement's activity stops whatever makes them. */

@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.query;
-import dev.lanternfish.cluster.protocol.View;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,7 +26,6 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.time.ZoneId;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -48,13 +46,16 @@ public final class StatementCatalog implements CatalogView {
 
   public StatementCatalog(Scope scope) {
     this(scope, new BindingEffects());
- }
+  }
 
- StatementCatalog(Scope scope, BindingEffects effects) { this(scope, scope.principal(), null, effects);
+  StatementCatalog(Scope scope, BindingEffects effects) {
+    this(scope, scope.principal(), null, effects);
   }
 
   private StatementCatalog(
-      Scope scope, Principal principal, RelationEntry.@Nullable View view, BindingEffects effects) { this.scope = scope; this.effects = effects;
+      Scope scope, Principal principal, RelationEntry.@Nullable View view, BindingEffects effects) {
+    this.scope = scope;
+    this.effects = effects;
     this.principal = principal;
     this.view = view;
   }
@@ -63,7 +64,6 @@ public final class StatementCatalog implements CatalogView {
   public List<Dependency> dependencies() {
     return List.copyOf(used);
   }
-
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
@@ -161,7 +161,8 @@ public final class StatementCatalog implements CatalogView {
     return new StatementCatalog(
         scope,
         Principal.of(scope.catalog(), entry.access().owner()),
-        (RelationEntry.View) entry.body(), effects);
+        (RelationEntry.View) entry.body(),
+        effects);
   }
 
   /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */

@@ -40,7 +40,7 @@ public final class Writes {
               append(
                   create((DataStatement.CreateTableAs) statement, bound), bound.query(), Map.of());
           case BoundStatement.Append bound when LiteralRows.isInsertOf(bound) -> hold(bound);
- case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
+          case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     scope.activity().countRows(rows);

@@ -29,7 +29,7 @@ final class PortalRunner {
   private final Client client;
   private final Dispatcher dispatcher;
   private boolean listing = true;
- private volatile @Nullable Activity current;
+  private volatile @Nullable Activity current;
   private volatile @Nullable SqlException abandoned;
 
   PortalRunner(EngineSession session, Activities activities, Client client, Dispatcher dispatcher) {
@@ -119,9 +119,11 @@ final class PortalRunner {
     }
   }
 
-  void stopListing() { listing = false; }
+  void stopListing() {
+    listing = false;
+  }
 
- void cancel(SqlException reason) {
+  void cancel(SqlException reason) {
     Activity activity = current;
     if (activity != null) {
       activity.cancel(reason);
@@ -148,7 +150,9 @@ final class PortalRunner {
   private Activity begin(Portal portal, Statement statement) {
     Optional<String> text = Dispatcher.listedText(statement);
     var activity = new Activity(session.user(), text.orElse(""));
-    if (listing && text.isPresent()) { activities.begin(activity); }
+    if (listing && text.isPresent()) {
+      activities.begin(activity);
+    }
     portal.start(activity);
     return activity;
   }

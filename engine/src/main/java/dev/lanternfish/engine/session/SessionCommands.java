@@ -55,7 +55,7 @@ final class SessionCommands {
       }
       case SessionStatement.Show show -> show(show);
       case SessionStatement.Unlisten _ -> new Result.Command("UNLISTEN");
- case SessionStatement.DiscardAll _ -> discardAll(scope);
+      case SessionStatement.DiscardAll _ -> discardAll(scope);
       case SessionStatement.Deallocate deallocate -> {
         session.statements().close(deallocate.name());
         yield new Result.Command(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");

@@ -10,7 +10,6 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.net.Method;

@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.session;
-import java.util.function.Supplier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,11 +12,11 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
-import dev.lanternfish.tables.Tables;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's transaction, explicit or implicit, with its savepoints and settings. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Periodic;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.settings.Setting;
@@ -33,8 +34,13 @@ final class Watch implements AutoCloseable {
   }
 
   private synchronized void report(Activity activity, Consumer<Notice> send) {
-    if (!closed) {
-      send.accept(activity.progressNotice());
+    try {
+      if (!closed) {
+        send.accept(activity.progressNotice());
+      }
+    } catch (SqlException _) {
+      // The client is gone, which the session learns by itself.
+      closed = true;
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.settings;
-import java.time.DateTimeException;
-import java.util.Optional;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +82,13 @@ public enum Setting {
   }
 
   public static Optional<Setting> find(String name) {
-    return Arrays.stream(values()).filter(setting -> setting.sqlName.equalsIgnoreCase(name)).findFirst();
+    return Arrays.stream(values())
+        .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
+        .findFirst();
   }
 
-  public static Setting named(String name) { return find(name)
+  public static Setting named(String name) {
+    return find(name)
         .orElseThrow(
             () ->
                 new SqlException(

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.settings;
-import java.time.ZoneOffset;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Zones;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -85,7 +85,11 @@ final class SettingValues {
   /** A bare number counts hours east, where every other offset follows POSIX and counts west. */
   static String timeZone(String value) {
     if (value.matches("[+-]?\\d{1,2}(\\.\\d+)?")) {
-      return timeZone("UTC" + ZoneOffset.ofTotalSeconds(-60 * (int) Math.round(Double.parseDouble(value) * 60)).getId().replace("Z", ""));
+      return timeZone(
+          "UTC"
+              + ZoneOffset.ofTotalSeconds(-60 * (int) Math.round(Double.parseDouble(value) * 60))
+                  .getId()
+                  .replace("Z", ""));
     }
     String id = Zones.resolve(value).getId();
     return id.equalsIgnoreCase(value) ? id : value;

@@ -1,16 +1,20 @@
 package dev.lanternfish.engine.system;
-import java.util.ArrayList;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import dev.lanternfish.expr.TypeNames;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.google.common.base.Splitter;
-import dev.lanternfish.expr.TypeNames;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.UncheckedIOException;
 
-import com.google.common.io.Resources;
-/** The catalogs of what Lanternfish does not have, such as indexes. Clients join them all the same. */
+/**
+ * The catalogs of what Lanternfish does not have, such as indexes. Clients join them all the same.
+ */
 final class AbsentObjects {
   private static final Pattern TABLE = Pattern.compile("(\\w+)\\.(\\w+)\\(([^)]*)\\)");
 
@@ -22,7 +26,8 @@ final class AbsentObjects {
       var table = new BuiltInTable<>(definition.group(1), definition.group(2), _ -> List.of());
       for (String group : Splitter.on(';').trimResults().split(definition.group(3))) {
         List<String> typeAndNames = Splitter.on(':').trimResults().splitToList(group);
-        table.constant(TypeNames.resolve(typeAndNames.get(0), List.of()), null, typeAndNames.get(1));
+        table.constant(
+            TypeNames.resolve(typeAndNames.get(0), List.of()), null, typeAndNames.get(1));
       }
       tables.add(table);
     }
@@ -31,7 +36,8 @@ final class AbsentObjects {
 
   private static String definitions() {
     try {
-      return Resources.toString(Resources.getResource(AbsentObjects.class, "absent-objects.txt"), UTF_8);
+      return Resources.toString(
+          Resources.getResource(AbsentObjects.class, "absent-objects.txt"), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

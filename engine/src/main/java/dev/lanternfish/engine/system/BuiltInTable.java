@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.system;
-import io.trino.spi.block.Block;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.model.CallStats;
@@ -10,6 +9,7 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.QualifiedName;
 import io.trino.spi.Page;
+import io.trino.spi.block.Block;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
@@ -111,7 +111,9 @@ public final class BuiltInTable<T> {
     Block[] blocks = new Block[columns.size()];
     for (int i = 0; i < blocks.length; i++) {
       Field<T> field = wanted.contains(i) ? fields.get(i) : _ -> null;
-      blocks[i] = Values.block(columns.get(i).type(), rows.stream().map(row -> value(field.of(row))).toList());
+      blocks[i] =
+          Values.block(
+              columns.get(i).type(), rows.stream().map(row -> value(field.of(row))).toList());
     }
     return new Page(rows.size(), blocks);
   }

@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.system;
-import java.util.Collection;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.sql.statement.QualifiedName;
 import io.trino.spi.Page;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +21,15 @@ public final class BuiltInTables {
 
   private static final Map<String, BuiltInTable<?>> TABLES =
       Maps.uniqueIndex(
-          Iterables.concat(List.of(SystemTables.all(), RelationLookups.all(), PgRelations.all(), List.of(PgTypes.table()), PgServerTables.all(), InformationSchema.all(), AbsentObjects.all())),
+          Iterables.concat(
+              List.of(
+                  SystemTables.all(),
+                  RelationLookups.all(),
+                  PgRelations.all(),
+                  List.of(PgTypes.table()),
+                  PgServerTables.all(),
+                  InformationSchema.all(),
+                  AbsentObjects.all())),
           table -> table.qualifiedName().toString());
 
   private BuiltInTables() {}
@@ -35,7 +43,9 @@ public final class BuiltInTables {
   }
 
   /** The rows of a table, by the name of its source, as the statement's user may see them. */
-  public static Page read(String source, Scope scope, Collection<Integer> columns) { return requireNonNull(TABLES.get(source)).read(scope, columns); }
+  public static Page read(String source, Scope scope, Collection<Integer> columns) {
+    return requireNonNull(TABLES.get(source)).read(scope, columns);
+  }
 
   static Collection<BuiltInTable<?>> all() {
     return TABLES.values();

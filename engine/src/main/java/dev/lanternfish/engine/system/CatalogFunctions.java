@@ -1,19 +1,20 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.session.BackendSignal;
-import java.util.function.BooleanSupplier;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.session.BackendSignal;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.type.SqlType;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import dev.lanternfish.expr.TypeNames;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog. They are resolved while binding. */
 public final class CatalogFunctions {
@@ -39,20 +40,24 @@ public final class CatalogFunctions {
 
   private @Nullable CatalogFunction computed(String signature) {
     return switch (signature) {
-      case "version/0" -> strict(TEXT, _ -> "PostgreSQL " + setting("server_version") + " (Lanternfish)");
+      case "version/0" ->
+          strict(TEXT, _ -> "PostgreSQL " + setting("server_version") + " (Lanternfish)");
       case "current_user/0", "session_user/0" -> strict(NAME, _ -> scope.user());
       case "current_database/0" -> strict(NAME, _ -> Bootstrap.DATABASE);
       case "current_schema/0" -> strict(NAME, _ -> scope.names().currentSchema().orElse(null));
-      case "current_schemas/1" -> strict(SqlType.arrayOf(NAME), all -> schemas((Boolean) all.getFirst()), BOOLEAN);
+      case "current_schemas/1" ->
+          strict(SqlType.arrayOf(NAME), all -> schemas((Boolean) all.getFirst()), BOOLEAN);
       case "pg_backend_pid/0" -> strict(SqlType.INTEGER, _ -> scope.caller().processId());
-      case "pg_my_temp_schema/0" -> strict(SqlType.OID, _ -> Oids.schema(scope.names().temporarySchema()));
+      case "pg_my_temp_schema/0" ->
+          strict(SqlType.OID, _ -> Oids.schema(scope.names().temporarySchema()));
       case "current_setting/1" -> strict(TEXT, all -> setting((String) all.getFirst()), TEXT);
       case "current_setting/2" -> strict(TEXT, this::optionalSetting, TEXT, BOOLEAN);
       case "set_config/3" -> action(TEXT, this::setConfig, TEXT, TEXT, BOOLEAN);
       case "pg_cancel_backend/1" -> action(BOOLEAN, all -> signal(all, false), SqlType.INTEGER);
       case "pg_terminate_backend/1" -> action(BOOLEAN, all -> signal(all, true), SqlType.INTEGER);
       case "regtypein/1" -> strict(SqlType.OID, all -> type((String) all.getFirst()).oid(), TEXT);
-      case "to_regtype/1" -> strict(SqlType.OID, all -> optionalTypeOid((String) all.getFirst()), TEXT);
+      case "to_regtype/1" ->
+          strict(SqlType.OID, all -> optionalTypeOid((String) all.getFirst()), TEXT);
       default -> null;
     };
   }
@@ -64,11 +69,15 @@ public final class CatalogFunctions {
         List.of(parameters),
         result,
         arguments ->
-            arguments.stream().anyMatch(Objects::isNull) ? null : BuiltInTable.value(body.of(List.copyOf(arguments))));
+            arguments.stream().anyMatch(Objects::isNull)
+                ? null
+                : BuiltInTable.value(body.of(List.copyOf(arguments))));
   }
 
-  private CatalogFunction action(SqlType result, BuiltInTable.Field<List<Object>> body, SqlType... parameters) {
-    return strict(result, arguments -> mayAct.getAsBoolean() ? body.of(arguments) : null, parameters);
+  private CatalogFunction action(
+      SqlType result, BuiltInTable.Field<List<Object>> body, SqlType... parameters) {
+    return strict(
+        result, arguments -> mayAct.getAsBoolean() ? body.of(arguments) : null, parameters);
   }
 
   private List<String> schemas(boolean withImplicit) {
@@ -94,12 +103,14 @@ public final class CatalogFunctions {
   }
 
   private boolean signal(List<Object> arguments, boolean terminate) {
-    return new BackendSignal(Math.toIntExact((Long) arguments.getFirst()), terminate, scope.principal())
+    return new BackendSignal(
+            Math.toIntExact((Long) arguments.getFirst()), terminate, scope.principal())
         .send(scope.services().coordinators());
   }
 
   private static SqlType type(String name) {
-    return TypeNames.resolve(name.replaceFirst("^pg_catalog\\.", "").toLowerCase(Locale.ROOT), List.of());
+    return TypeNames.resolve(
+        name.replaceFirst("^pg_catalog\\.", "").toLowerCase(Locale.ROOT), List.of());
   }
 
   private static @Nullable Integer optionalTypeOid(String name) {

@@ -1,12 +1,13 @@
 package dev.lanternfish.engine.system;
+
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.google.common.base.Splitter;
-import dev.lanternfish.core.type.SqlType;
 
 /** The catalog functions that are SQL expressions over their arguments and the built-in tables. */
 final class CatalogMacros {
@@ -20,21 +21,54 @@ final class CatalogMacros {
   static {
     define("format_type", TEXT, PgTypes.formatSql("$1", "$2"), OID, INTEGER);
     define("regtypeout", TEXT, PgTypes.formatSql("$1", "(-1)"), OID);
-    define("pg_type_is_visible pg_collation_is_visible pg_function_is_visible", BOOLEAN, "$1 IS NOT NULL", OID);
-    define("pg_encoding_to_char", SqlType.NAME, "CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END", INTEGER);
+    define(
+        "pg_type_is_visible pg_collation_is_visible pg_function_is_visible",
+        BOOLEAN,
+        "$1 IS NOT NULL",
+        OID);
+    define(
+        "pg_encoding_to_char", SqlType.NAME, "CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END", INTEGER);
 
     define("pg_table_is_visible", BOOLEAN, ofRelation("visible"), OID);
     define("regclassout", TEXT, "coalesce(" + ofRelation("name") + ", $1::text)", OID);
-    define("pg_relation_size pg_table_size pg_total_relation_size", SqlType.BIGINT, ofRelation("bytes"), OID);
+    define(
+        "pg_relation_size pg_table_size pg_total_relation_size",
+        SqlType.BIGINT,
+        ofRelation("bytes"),
+        OID);
     define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID);
     define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID, BOOLEAN);
-    define("to_regclass", TEXT, "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = " + FOLDED + ")", TEXT);
-    define("regclassin", OID, orMissing("(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")", Keyspace.RELATIONS), TEXT);
-    define("regnamespacein", OID, orMissing("(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)", Keyspace.SCHEMAS), TEXT);
-    define("regnamespaceout", TEXT, "(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1)", OID);
-    define("pg_get_userbyid", SqlType.NAME, "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)", OID);
+    define(
+        "to_regclass",
+        TEXT,
+        "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = "
+            + FOLDED
+            + ")",
+        TEXT);
+    define(
+        "regclassin",
+        OID,
+        orMissing(
+            "(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")",
+            Keyspace.RELATIONS),
+        TEXT);
+    define(
+        "regnamespacein",
+        OID,
+        orMissing("(SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)", Keyspace.SCHEMAS),
+        TEXT);
+    define(
+        "regnamespaceout",
+        TEXT,
+        "(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1)",
+        OID);
+    define(
+        "pg_get_userbyid",
+        SqlType.NAME,
+        "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)",
+        OID);
     define("obj_description", TEXT, comment("0"), OID);
-    define("obj_description", TEXT, comment("0") , OID, TEXT);
+    define("obj_description", TEXT, comment("0"), OID, TEXT);
     define("col_description", TEXT, comment("$2"), OID, INTEGER);
 
     define("pg_size_pretty", TEXT, prettySize(), SqlType.BIGINT);
@@ -71,7 +105,8 @@ final class CatalogMacros {
   private static void define(String names, SqlType result, String sql, SqlType... parameters) {
     for (String name : Splitter.on(' ').split(names)) {
       BY_SIGNATURE.put(
-          name + "/" + parameters.length, new CatalogFunction.Inlined(List.of(parameters), result, sql));
+          name + "/" + parameters.length,
+          new CatalogFunction.Inlined(List.of(parameters), result, sql));
     }
   }
 
@@ -80,10 +115,14 @@ final class CatalogMacros {
   }
 
   private static String comment(String column) {
-    return "(SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = " + column + ")";
+    return "(SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = "
+        + column
+        + ")";
   }
 
-  /** The oid that a name stands for. A number stands for itself, and an unknown name is an error. */
+  /**
+   * The oid that a name stands for. A number stands for itself, and an unknown name is an error.
+   */
   private static String orMissing(String lookup, Keyspace<?> kind) {
     return """
         CASE WHEN $1 ~ '^[0-9]+$' THEN $1::oid WHEN $1 IS NOT NULL

@@ -1,21 +1,22 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.catalog.Access;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import java.util.function.Function;
+
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.pgwire.WireTypes;
-
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
+import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** The SQL standard's catalog. It lists only the relations that the user has some right to. */
 final class InformationSchema {
   private record Grant(RelationInfo relation, String grantee, Privilege privilege) {}
@@ -23,13 +24,21 @@ final class InformationSchema {
   private InformationSchema() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(schemata(), tables(), views(), columns(), grants("table_privileges"), grants("role_table_grants"));
+    return List.of(
+        schemata(),
+        tables(),
+        views(),
+        columns(),
+        grants("table_privileges"),
+        grants("role_table_grants"));
   }
 
   private static List<RelationInfo> accessible(Scope scope) {
     Principal user = scope.principal();
     return RelationInfo.where(
-        scope, relation -> Arrays.stream(Privilege.values()).anyMatch(any -> user.may(any, relation.access())));
+        scope,
+        relation ->
+            Arrays.stream(Privilege.values()).anyMatch(any -> user.may(any, relation.access())));
   }
 
   /** A table whose first three columns name a relation. */
@@ -52,26 +61,36 @@ final class InformationSchema {
     return aboutRelations("tables", InformationSchema::accessible, Function.identity())
         .text(
             "table_type",
-            relation -> relation.isTemporary() ? "LOCAL TEMPORARY" : relation.isView() ? "VIEW" : "BASE TABLE")
+            relation ->
+                relation.isTemporary()
+                    ? "LOCAL TEMPORARY"
+                    : relation.isView() ? "VIEW" : "BASE TABLE")
         .text("is_insertable_into", relation -> yesOrNo(relation.stored().isPresent()));
   }
 
   private static BuiltInTable<RelationInfo> views() {
     return aboutRelations(
-            "views", scope -> accessible(scope).stream().filter(RelationInfo::isView).toList(), Function.identity())
+            "views",
+            scope -> accessible(scope).stream().filter(RelationInfo::isView).toList(),
+            Function.identity())
         .text("view_definition", RelationInfo::viewSql)
         .constant(SqlType.TEXT, "NO", "is_updatable is_insertable_into");
   }
 
   private static BuiltInTable<Attribute> columns() {
-    return aboutRelations("columns", scope -> RelationInfo.attributes(accessible(scope)), Attribute::relation)
+    return aboutRelations(
+            "columns", scope -> RelationInfo.attributes(accessible(scope)), Attribute::relation)
         .name("column_name", attribute -> attribute.column().name())
         .integer("ordinal_position", Attribute::number)
         .text("column_default", attribute -> attribute.column().defaultSql())
         .text("is_nullable", attribute -> yesOrNo(!attribute.column().notNull()))
         .text(
-            "data_type", attribute -> attribute.type().kind() == Kind.ARRAY ? "ARRAY" : attribute.type().kind().sqlName())
-        .integer("character_maximum_length", attribute -> PgTypes.isString(attribute.type()) ? bound(attribute.type()) : null)
+            "data_type",
+            attribute ->
+                attribute.type().kind() == Kind.ARRAY ? "ARRAY" : attribute.type().kind().sqlName())
+        .integer(
+            "character_maximum_length",
+            attribute -> PgTypes.isString(attribute.type()) ? bound(attribute.type()) : null)
         .integer("numeric_precision", attribute -> precision(attribute.type()))
         .integer("numeric_precision_radix", attribute -> radix(attribute.type()))
         .integer("numeric_scale", attribute -> scale(attribute.type()))
@@ -87,7 +106,8 @@ final class InformationSchema {
   private static BuiltInTable<Grant> grants(String name) {
     return aboutRelations(name, InformationSchema::grants, Grant::relation)
         .name("grantor", grant -> grant.relation().access().owner())
-        .name("grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
+        .name(
+            "grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
         .text("privilege_type", grant -> grant.privilege().name())
         .constant(SqlType.TEXT, "NO", "is_grantable");
   }
@@ -98,7 +118,9 @@ final class InformationSchema {
       relation
           .access()
           .grants()
-          .forEach((role, privileges) -> privileges.forEach(each -> grants.add(new Grant(relation, role, each))));
+          .forEach(
+              (role, privileges) ->
+                  privileges.forEach(each -> grants.add(new Grant(relation, role, each))));
     }
     return grants;
   }

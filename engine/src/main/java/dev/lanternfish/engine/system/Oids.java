@@ -1,9 +1,11 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import com.google.common.hash.Hashing;
-import dev.lanternfish.sql.statement.QualifiedName;
-import dev.lanternfish.engine.catalog.SchemaEntry;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.sql.statement.QualifiedName;
 
 /** Numbers for the objects that have none of their own, stable for as long as their names are. */
 final class Oids {
@@ -31,7 +33,9 @@ final class Oids {
 
   /** Below the numbers of the relations that users make. */
   static int builtIn(QualifiedName table) {
-    return table.name().equals("pg_class") ? PG_CLASS : FIRST + Math.floorMod(hash(table.toString()), RANGE);
+    return table.name().equals("pg_class")
+        ? PG_CLASS
+        : FIRST + Math.floorMod(hash(table.toString()), RANGE);
   }
 
   private static int hash(String name) {

@@ -1,23 +1,25 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.catalog.Access;
-import java.util.ArrayList;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.core.type.Kind;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.engine.catalog.SchemaEntry;
-import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.tables.Table;
-import dev.lanternfish.pgwire.WireTypes;
+
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
+import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.tables.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The tables of pg_catalog that describe schemas, relations and columns. */
 final class PgRelations {
   private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
@@ -36,12 +38,14 @@ final class PgRelations {
   private PgRelations() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(namespaces(), classes(), attributes(), defaults(), descriptions(), tables(), views());
+    return List.of(
+        namespaces(), classes(), attributes(), defaults(), descriptions(), tables(), views());
   }
 
   static List<SchemaEntry> schemas(Scope scope) {
     List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
-    BuiltInTables.SCHEMAS.forEach(name -> schemas.add(new SchemaEntry(name, Access.ownedBy(Bootstrap.ADMINISTRATOR))));
+    BuiltInTables.SCHEMAS.forEach(
+        name -> schemas.add(new SchemaEntry(name, Access.ownedBy(Bootstrap.ADMINISTRATOR))));
     String temporary = scope.names().temporarySchema();
     if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
       schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.user())));
@@ -68,7 +72,9 @@ final class PgRelations {
         .text("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
         .column("relnatts", SqlType.SMALLINT, relation -> relation.columns().size())
         .column(
-            "reltuples", SqlType.REAL, relation -> (double) (float) relation.stored().map(Table::rows).orElse(-1L))
+            "reltuples",
+            SqlType.REAL,
+            relation -> (double) (float) relation.stored().map(Table::rows).orElse(-1L))
         .column("relacl", TEXTS, relation -> acl(relation.access(), "arwdD"))
         .constant(SqlType.OID, 0, "reltype reloftype relfilenode reltablespace reltoastrelid")
         .constant(SqlType.INTEGER, 0, "relpages relallvisible")
@@ -89,7 +95,8 @@ final class PgRelations {
     if (access.grants().isEmpty()) {
       return null;
     }
-    List<String> items = new ArrayList<>(List.of(access.owner() + "=" + ofOwner + "/" + access.owner()));
+    List<String> items =
+        new ArrayList<>(List.of(access.owner() + "=" + ofOwner + "/" + access.owner()));
     access
         .grants()
         .forEach(
@@ -131,7 +138,10 @@ final class PgRelations {
   private static BuiltInTable<Attribute> defaults() {
     return BuiltInTable.inPgCatalog(
             "pg_attrdef",
-            scope -> attributes(scope).stream().filter(each -> each.column().defaultSql() != null).toList())
+            scope ->
+                attributes(scope).stream()
+                    .filter(each -> each.column().defaultSql() != null)
+                    .toList())
         .oid("adrelid", attribute -> attribute.relation().oid())
         .column("adnum", SqlType.SMALLINT, Attribute::number)
         .text("adbin", attribute -> attribute.column().defaultSql());
@@ -151,13 +161,16 @@ final class PgRelations {
       List<String> columns = Lists.transform(relation.columns(), ColumnDefinition::name);
       relation
           .comments()
-          .forEach((column, text) -> comments.add(new Comment(relation.oid(), columns.indexOf(column) + 1, text)));
+          .forEach(
+              (column, text) ->
+                  comments.add(new Comment(relation.oid(), columns.indexOf(column) + 1, text)));
     }
     return comments;
   }
 
   private static BuiltInTable<RelationInfo> tables() {
-    return BuiltInTable.inPgCatalog("pg_tables", scope -> RelationInfo.where(scope, each -> !each.isView()))
+    return BuiltInTable.inPgCatalog(
+            "pg_tables", scope -> RelationInfo.where(scope, each -> !each.isView()))
         .name("schemaname", RelationInfo::schema)
         .name("tablename", RelationInfo::simpleName)
         .name("tableowner", relation -> relation.access().owner())
@@ -166,7 +179,8 @@ final class PgRelations {
   }
 
   private static BuiltInTable<RelationInfo> views() {
-    return BuiltInTable.inPgCatalog("pg_views", scope -> RelationInfo.where(scope, RelationInfo::isView))
+    return BuiltInTable.inPgCatalog(
+            "pg_views", scope -> RelationInfo.where(scope, RelationInfo::isView))
         .name("schemaname", RelationInfo::schema)
         .name("viewname", RelationInfo::simpleName)
         .name("viewowner", relation -> relation.access().owner())

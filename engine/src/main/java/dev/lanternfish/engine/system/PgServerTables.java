@@ -1,14 +1,15 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.settings.Settings;
-import java.util.Arrays;
+
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
-import java.util.List;
-import java.util.Map;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.settings.Settings;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /** The tables of pg_catalog that describe the database, its roles and the session's settings. */
 final class PgServerTables {
@@ -20,7 +21,8 @@ final class PgServerTables {
   private PgServerTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(roles(), users(), members(), database(), settings(), accessMethods(), collations());
+    return List.of(
+        roles(), users(), members(), database(), settings(), accessMethods(), collations());
   }
 
   private static List<RoleEntry> roles(Scope scope) {
@@ -42,7 +44,8 @@ final class PgServerTables {
   }
 
   private static BuiltInTable<RoleEntry> users() {
-    return BuiltInTable.inPgCatalog("pg_user", scope -> roles(scope).stream().filter(RoleEntry::login).toList())
+    return BuiltInTable.inPgCatalog(
+            "pg_user", scope -> roles(scope).stream().filter(RoleEntry::login).toList())
         .name("usename", RoleEntry::name)
         .oid("usesysid", role -> Oids.role(role.name()))
         .bool("usesuper", RoleEntry::superuser)
@@ -54,7 +57,10 @@ final class PgServerTables {
             "pg_auth_members",
             scope ->
                 roles(scope).stream()
-                    .flatMap(member -> member.memberOf().stream().map(role -> new Membership(role, member.name())))
+                    .flatMap(
+                        member ->
+                            member.memberOf().stream()
+                                .map(role -> new Membership(role, member.name())))
                     .toList())
         .oid("roleid", membership -> Oids.role(membership.role()))
         .oid("member", membership -> Oids.role(membership.member()))
@@ -80,14 +86,21 @@ final class PgServerTables {
             "pg_settings",
             scope ->
                 Arrays.stream(Setting.values())
-                    .map(setting -> Map.entry(setting.sqlName(), scope.caller().settings().get(setting)))
+                    .map(
+                        setting ->
+                            Map.entry(setting.sqlName(), scope.caller().settings().get(setting)))
                     .toList())
         .text("name", Map.Entry::getKey)
         .text("setting", Map.Entry::getValue);
   }
 
   private static BuiltInTable<String> accessMethods() {
-    return single("pg_am", Oids.ACCESS_METHOD, "amname", Settings.DEFAULT.get(Setting.DEFAULT_TABLE_ACCESS_METHOD)).constant(SqlType.TEXT, "t", "amtype");
+    return single(
+            "pg_am",
+            Oids.ACCESS_METHOD,
+            "amname",
+            Settings.DEFAULT.get(Setting.DEFAULT_TABLE_ACCESS_METHOD))
+        .constant(SqlType.TEXT, "t", "amtype");
   }
 
   private static BuiltInTable<String> collations() {
@@ -95,7 +108,8 @@ final class PgServerTables {
         .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "collnamespace");
   }
 
-  private static BuiltInTable<String> single(String table, int oid, String nameColumn, String name) {
+  private static BuiltInTable<String> single(
+      String table, int oid, String nameColumn, String name) {
     return BuiltInTable.inPgCatalog(table, _ -> List.of(name))
         .constant(SqlType.OID, oid, "oid")
         .name(nameColumn, only -> only);

@@ -1,12 +1,13 @@
 package dev.lanternfish.engine.system;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import java.util.EnumSet;
+
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
-import java.util.List;
 import dev.lanternfish.core.type.SqlType;
-import java.util.stream.Stream;
+import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.pgwire.WireTypes;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** pg_type, and the spelling of types' names. */
 final class PgTypes {
@@ -31,7 +32,9 @@ final class PgTypes {
         .oid("typarray", type -> type.kind().arrayOid())
         .oid("typcollation", PgTypes::collation)
         .text("typinput", type -> type.kind() == Kind.ARRAY ? "array_in" : catalogName(type) + "in")
-        .text("typreceive", type -> type.kind() == Kind.ARRAY ? "array_recv" : catalogName(type) + "recv")
+        .text(
+            "typreceive",
+            type -> type.kind() == Kind.ARRAY ? "array_recv" : catalogName(type) + "recv")
         .constant(SqlType.TEXT, "b", "typtype")
         .constant(SqlType.TEXT, ",", "typdelim")
         .constant(SqlType.BOOLEAN, true, "typisdefined")
@@ -43,7 +46,9 @@ final class PgTypes {
   }
 
   static String catalogName(SqlType type) {
-    return type.kind() == Kind.ARRAY ? "_" + catalogName(type.elementType()) : type.kind().catalogName();
+    return type.kind() == Kind.ARRAY
+        ? "_" + catalogName(type.elementType())
+        : type.kind().catalogName();
   }
 
   static boolean isString(SqlType type) {
@@ -51,7 +56,9 @@ final class PgTypes {
   }
 
   static int collation(SqlType type) {
-    return isString(type.kind() == Kind.ARRAY ? type.elementType() : type) ? Oids.DEFAULT_COLLATION : 0;
+    return isString(type.kind() == Kind.ARRAY ? type.elementType() : type)
+        ? Oids.DEFAULT_COLLATION
+        : 0;
   }
 
   /** A SQL expression for {@code format_type}, over expressions for its two arguments. */
@@ -67,11 +74,16 @@ final class PgTypes {
           };
       sql.append(" WHEN %d THEN '%s".formatted(type.oid(), kind.sqlName()));
       if (digits != null) {
-        sql.append(("' || CASE WHEN %1$s >= 4 THEN '(' || " + digits + " || ')' ELSE '' END || '").formatted(modifier));
+        sql.append(
+            ("' || CASE WHEN %1$s >= 4 THEN '(' || " + digits + " || ')' ELSE '' END || '")
+                .formatted(modifier));
       }
       sql.append(type.kind() == Kind.ARRAY ? "[]'" : "'");
     }
-    return sql.append(" WHEN 0 THEN '-' ELSE CASE WHEN ").append(oid).append(" IS NOT NULL THEN '???' END END").toString();
+    return sql.append(" WHEN 0 THEN '-' ELSE CASE WHEN ")
+        .append(oid)
+        .append(" IS NOT NULL THEN '???' END END")
+        .toString();
   }
 
   private static String category(SqlType type) {

@@ -1,26 +1,28 @@
 package dev.lanternfish.engine.system;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.sql.statement.AccessStatement;
-import java.util.ArrayList;
 import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.sql.statement.ColumnDefinition;
-import java.util.Comparator;
-import java.util.HashMap;
 import dev.lanternfish.engine.catalog.Keyspace;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.function.Predicate;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Scope;
-import java.util.Set;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.StatementCatalog;
-import java.util.stream.Stream;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table or view, built in or not, as the catalogs describe it. */
 record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry entry) {
@@ -35,7 +37,8 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   static List<RelationInfo> all(Scope scope) {
     String temporary = scope.names().temporarySchema();
     return Stream.concat(
-            BuiltInTables.all().stream().map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
+            BuiltInTables.all().stream()
+                .map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
             scope.catalog().list(Keyspace.RELATIONS).stream()
                 .filter(entry -> !entry.temporary() || entry.schema().equals(temporary))
                 .map(entry -> new RelationInfo(scope, entry.qualifiedName(), entry)))
@@ -81,7 +84,8 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   Access access() {
     return entry == null
-        ? Access.ownedBy(Bootstrap.ADMINISTRATOR).grant(Access.PUBLIC, Set.of(AccessStatement.Privilege.SELECT))
+        ? Access.ownedBy(Bootstrap.ADMINISTRATOR)
+            .grant(Access.PUBLIC, Set.of(AccessStatement.Privilege.SELECT))
         : entry.access();
   }
 
@@ -110,7 +114,9 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   List<ColumnDefinition> columns() {
     return entry == null
-        ? BuiltInTables.find(name).orElseThrow().source().columns().stream().map(ColumnDefinition::of).toList()
+        ? BuiltInTables.find(name).orElseThrow().source().columns().stream()
+            .map(ColumnDefinition::of)
+            .toList()
         : StatementCatalog.columns(scope, entry);
   }
 }

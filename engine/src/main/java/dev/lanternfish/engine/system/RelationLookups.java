@@ -1,11 +1,12 @@
 package dev.lanternfish.engine.system;
+
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
-import dev.lanternfish.engine.query.Scope;
 import java.util.Set;
-import dev.lanternfish.tables.Table;
+import java.util.stream.Collectors;
 
 /** Two tables through which SQL's catalog functions find relations, since workers cannot. */
 final class RelationLookups {
@@ -13,7 +14,8 @@ final class RelationLookups {
     List<String> spellings() {
       List<String> names = spellingsOf(relation.simpleName());
       List<String> all = new ArrayList<>(visible ? names : List.of());
-      spellingsOf(relation.schema()).forEach(schema -> names.forEach(name -> all.add(schema + "." + name)));
+      spellingsOf(relation.schema())
+          .forEach(schema -> names.forEach(name -> all.add(schema + "." + name)));
       return all;
     }
   }
@@ -28,7 +30,9 @@ final class RelationLookups {
             .bool("visible", Named::visible)
             .bigint("rows", named -> named.relation().stored().map(Table::rows).orElse(null))
             .bigint("bytes", named -> named.relation().stored().map(Table::bytes).orElse(0L))
-            .bigint("files", named -> named.relation().stored().map(table -> table.files().size()).orElse(null))
+            .bigint(
+                "files",
+                named -> named.relation().stored().map(table -> table.files().size()).orElse(null))
             .text("view_sql", named -> named.relation().viewSql()),
         new BuiltInTable<>(BuiltInTables.SYSTEM, "relation_spellings", RelationLookups::spellings)
             .text("spelling", Map.Entry::getKey)
@@ -36,13 +40,18 @@ final class RelationLookups {
   }
 
   private static List<Named> named(Scope scope) {
-    Set<Integer> visible = RelationInfo.visible(scope).stream().map(RelationInfo::oid).collect(Collectors.toSet());
-    return RelationInfo.all(scope).stream().map(each -> new Named(each, visible.contains(each.oid()))).toList();
+    Set<Integer> visible =
+        RelationInfo.visible(scope).stream().map(RelationInfo::oid).collect(Collectors.toSet());
+    return RelationInfo.all(scope).stream()
+        .map(each -> new Named(each, visible.contains(each.oid())))
+        .toList();
   }
 
   private static List<Map.Entry<String, Integer>> spellings(Scope scope) {
     return named(scope).stream()
-        .flatMap(named -> named.spellings().stream().map(text -> Map.entry(text, named.relation().oid())))
+        .flatMap(
+            named ->
+                named.spellings().stream().map(text -> Map.entry(text, named.relation().oid())))
         .toList();
   }
 

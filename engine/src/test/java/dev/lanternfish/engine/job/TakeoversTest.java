@@ -1,0 +1,81 @@
+package dev.lanternfish.engine.job;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.net.Peer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class TakeoversTest {
+  private static final Peer HOLDER = new Peer("coordinator-0", 1, "localhost", 1);
+  private static final Takeovers.View KEEPER = new Takeovers.View(true, Set.of(HOLDER));
+  private static final Takeovers.View FOLLOWER = new Takeovers.View(false, Set.of(HOLDER));
+  private static final JobEntry JOB =
+      new JobEntry(
+          "nightly",
+          "id",
+          "ana",
+          Instant.EPOCH,
+          JobEntry.State.RUNNING,
+          1,
+          HOLDER,
+          Progress.NONE,
+          null,
+          null);
+
+  private long nanos;
+  private final Takeovers takeovers = new Takeovers(() -> nanos);
+
+  private List<JobEntry> dueAfter(int seconds, JobEntry job, Takeovers.View view) {
+    nanos += SECONDS.toNanos(seconds);
+    return takeovers.due(List.of(job), view);
+  }
+
+  @Test
+  void aJobThatIsClaimedStays() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(dueAfter(2, JOB, KEEPER)).isEmpty();
+      takeovers.answered(HOLDER, List.of(JOB));
+    }
+  }
+
+  @Test
+  void onlyTheKeeperTakesAJobThatALiveHolderStopsClaiming() {
+    dueAfter(0, JOB, KEEPER);
+    JobEntry claimed =
+        JOB.withProgress(new Progress(0.5, 7, 0, new CallStats(7, 0, 0, 0, 0, 0, 0, 0), Map.of()));
+    takeovers.answered(HOLDER, List.of(claimed));
+    assertThat(dueAfter(4, JOB, KEEPER)).isEmpty();
+    takeovers.answered(HOLDER, List.of());
+    assertThat(dueAfter(2, JOB, FOLLOWER)).isEmpty();
+    assertThat(dueAfter(0, JOB, KEEPER)).containsExactly(claimed);
+  }
+
+  @Test
+  void aClaimOfAnOldEpochDoesNotCount() {
+    JobEntry resumed = JOB.runningOn(HOLDER);
+    dueAfter(0, resumed, KEEPER);
+    dueAfter(4, resumed, KEEPER);
+    takeovers.answered(HOLDER, List.of(JOB));
+    assertThat(dueAfter(2, resumed, KEEPER)).containsExactly(resumed);
+  }
+
+  @Test
+  void anyoneTakesFromADeadHolderButNotAgainIfItTookTheJobBack() {
+    dueAfter(0, JOB, FOLLOWER);
+    takeovers.refused(HOLDER);
+    assertThat(dueAfter(1, JOB, FOLLOWER)).containsExactly(JOB);
+
+    JobEntry takenBack = JOB.runningOn(HOLDER);
+    dueAfter(0, takenBack, FOLLOWER);
+    takeovers.refused(HOLDER);
+    assertThat(dueAfter(60, takenBack, FOLLOWER)).isEmpty();
+    assertThat(dueAfter(0, takenBack, KEEPER)).containsExactly(takenBack);
+  }
+}
