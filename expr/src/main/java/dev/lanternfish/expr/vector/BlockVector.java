@@ -117,7 +117,8 @@ final class BlockVector extends Vector {
   @Override
   public @Nullable DecimalVector decimals() {
     if (decimals == null) {
-      decimals = super.decimals();
+      decimals =
+          DecimalVector.decode(this, (VariableWidthBlock) block.getUnderlyingValueBlock(), ids());
     }
     return decimals;
   }

@@ -23,22 +23,27 @@ public final class DecimalVector extends Vector {
     this.nulls = nulls;
   }
 
-  static @Nullable DecimalVector decode(Vector numerics) {
+  /** Null if a value does not fit a long. The ids are null where the rows are the block's own. */
+  static @Nullable DecimalVector decode(
+      Vector numerics, VariableWidthBlock values, int @Nullable [] ids) {
     int size = numerics.size();
-    boolean[] nulls = numerics.nulls();
-    ByteRanges bytes = numerics.bytes();
-    Slice data = Slices.wrappedBuffer(bytes.data());
+    Slice data = values.getRawSlice();
+    int[] offsets = values.getRawOffsets();
+    int first = values.getRawArrayBase();
     long[] unscaled = new long[size];
     short[] scales = new short[size];
     for (int row = 0; row < size; row++) {
-      if (bytes.length(row) == Numerics.COMPACT_BYTES) {
-        scales[row] = data.getShortUnchecked(bytes.starts()[row]);
-        unscaled[row] = data.getLongUnchecked(bytes.starts()[row] + Short.BYTES);
-      } else if (nulls == null || !nulls[row]) {
+      int index = first + (ids == null ? row : ids[row]);
+      int start = offsets[index];
+      int length = offsets[index + 1] - start;
+      if (length == Numerics.COMPACT_BYTES) {
+        scales[row] = data.getShortUnchecked(start);
+        unscaled[row] = data.getLongUnchecked(start + Short.BYTES);
+      } else if (length != 0) {
         return null;
       }
     }
-    return new DecimalVector(numerics.type(), size, unscaled, scales, nulls);
+    return new DecimalVector(numerics.type(), size, unscaled, scales, numerics.nulls());
   }
 
   public long[] unscaled() {

@@ -55,7 +55,7 @@ public abstract sealed class Vector
 
   /** The values of a numeric, or null if one of them does not fit a long. */
   public @Nullable DecimalVector decimals() {
-    return DecimalVector.decode(this);
+    return of(type, toBlock()).decimals();
   }
 
   static long[] gather(long[] values, int[] rows, int count) {

@@ -7,6 +7,7 @@ import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.GroupTable;
+import dev.lanternfish.operators.hash.KeyIndex;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
 import dev.lanternfish.plan.Aggregate;
@@ -81,7 +82,7 @@ final class Groups {
   Iterator<Page> addKnown(Page page, Consumer<Page> others) {
     int[] groups = table.find(Pages.columns(page, node.keys()));
     int[] rows =
-        IntStream.range(0, groups.length).filter(row -> groups[row] != GroupTable.ABSENT).toArray();
+        IntStream.range(0, groups.length).filter(row -> groups[row] != KeyIndex.ABSENT).toArray();
     Selection known = new Selection(rows, rows.length);
     others.accept(Pages.select(page, known.complement(groups.length)));
     return rows.length == 0

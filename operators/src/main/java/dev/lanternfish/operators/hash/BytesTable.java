@@ -27,7 +27,7 @@ final class BytesTable {
       index = slots.next(index);
     }
     if (!adding) {
-      return GroupTable.ABSENT;
+      return KeyIndex.ABSENT;
     }
     int entry = slots.add(index, tag);
     offsets = IntArrays.grow(offsets, entry + 2);

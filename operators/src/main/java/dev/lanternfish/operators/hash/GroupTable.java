@@ -9,8 +9,7 @@ import java.util.List;
  * Numbers distinct keys from 0, in the order they are first seen. NULL equals NULL. Once nothing
  * more is added, any number of threads may call {@link #find}.
  */
-public final class GroupTable {
-  public static final int ABSENT = -1;
+public final class GroupTable implements KeyIndex {
 
   private final List<KeyEncoder> encoders;
   private final WordTable table;
@@ -25,11 +24,12 @@ public final class GroupTable {
     return table.lookUp(encode(keys, true), keys.getPositionCount(), true);
   }
 
-  /** Each row's group, or {@link #ABSENT}. */
+  @Override
   public int[] find(Page keys) {
     return table.lookUp(encode(keys, false), keys.getPositionCount(), false);
   }
 
+  @Override
   public int size() {
     return table.size();
   }

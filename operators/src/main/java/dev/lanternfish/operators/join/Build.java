@@ -14,7 +14,7 @@ final class Build implements Stage {
   private final JoinSpec spec;
   private final OperatorContext context;
   private final Consumer<RightSide> publish;
-  private JoinTable.Builder table;
+  private final TableBuilder table;
   private RightSide.@Nullable Spilled spilled;
   private boolean empty = true;
   private boolean hasNullKey;
@@ -23,7 +23,7 @@ final class Build implements Stage {
     this.spec = spec;
     this.context = context;
     this.publish = publish;
-    this.table = new JoinTable.Builder(spec);
+    this.table = new TableBuilder(spec);
   }
 
   @Override
@@ -35,8 +35,7 @@ final class Build implements Stage {
       spilled.right().add(page);
     } else if (!table.add(page, context.memory())) {
       spilled = RightSide.Spilled.create(spec, 0, context);
-      Iterator<Page> work = table.spillTo(spilled.right());
-      table = new JoinTable.Builder(spec);
+      Iterator<Page> work = Pages.consume(Pages.split(table.take()), spilled.right()::add);
       return Pages.after(work, () -> context.memory().forceResize(0));
     }
     return Pages.none();
@@ -44,8 +43,11 @@ final class Build implements Stage {
 
   @Override
   public Iterator<Page> finish() {
-    publish.accept(
-        new RightSide(spilled == null ? table.build() : null, spilled, empty, hasNullKey));
+    return spilled == null ? table.build(this::publish) : publish(null);
+  }
+
+  private Iterator<Page> publish(@Nullable JoinTable built) {
+    publish.accept(new RightSide(built, spilled, empty, hasNullKey));
     return Pages.none();
   }
 }

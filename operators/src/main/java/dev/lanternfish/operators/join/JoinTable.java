@@ -1,16 +1,11 @@
 package dev.lanternfish.operators.join;
 
-import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.expr.vector.Vector;
-import dev.lanternfish.operators.hash.GroupTable;
-import dev.lanternfish.operators.hash.Partitions;
+import dev.lanternfish.operators.hash.KeyIndex;
 import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.operators.stage.RowBuffer;
-import dev.lanternfish.operators.stage.Spilling;
 import dev.lanternfish.plan.Join;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.stream.IntStream;
@@ -18,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Right rows in memory, chained by key. Any number of threads may probe it. */
 final class JoinTable {
-  static final int END = GroupTable.ABSENT;
+  static final int END = KeyIndex.ABSENT;
 
   /**
    * A table this small is handed on as a dictionary, which later operators can work on an entry at
@@ -29,66 +24,32 @@ final class JoinTable {
   private final JoinSpec spec;
   private final Page rows;
   private final long dataBytes;
-  private final GroupTable groups;
+  private final KeyIndex groups;
 
-  /** Null if no key repeats, since each row's number is then its group's. */
-  private final int @Nullable [] firstOfGroup;
+  private final int[] firstOfGroup;
 
-  private final int[] nextInGroup;
+  /** Null if no key repeats. */
+  private final int @Nullable [] nextInGroup;
 
   /** Written by all the probing threads, only ever to true, and read once they have all ended. */
   private final boolean[] matched;
 
-  static final class Builder {
-    private final JoinSpec spec;
-    private final RowBuffer rows;
-    private final GroupTable groups;
-    private final IntArrayList groupOfRow = new IntArrayList();
-
-    Builder(JoinSpec spec) {
-      this.spec = spec;
-      this.rows = new RowBuffer(spec.rightTypes());
-      this.groups = new GroupTable(Pages.types(spec.rightTypes(), spec.rightKeys()));
-    }
-
-    /** Adds the rows, and says whether there is memory for more. */
-    boolean add(Page page, Reservation memory) {
-      rows.add(page);
-      groupOfRow.addElements(groupOfRow.size(), groups.add(Pages.columns(page, spec.rightKeys())));
-      return Spilling.mayGrow(
-          memory, rows.retainedBytes() + groups.bytes() + 2L * Integer.BYTES * rows.rows());
-    }
-
-    JoinTable build() {
-      return new JoinTable(spec, rows.take(), groups, groupOfRow.elements());
-    }
-
-    /** Gives up on the table, and moves its rows to disk. */
-    Iterator<Page> spillTo(Partitions partitions) {
-      return Pages.consume(Pages.split(rows.take()), partitions::add);
-    }
-  }
-
-  private JoinTable(JoinSpec spec, Page rows, GroupTable groups, int[] groupOfRow) {
+  JoinTable(JoinSpec spec, Page rows, KeyIndex groups, int[] groupOfRow) {
     this.spec = spec;
     this.rows = rows;
     this.dataBytes = rows.getSizeInBytes();
     this.groups = groups;
     int count = rows.getPositionCount();
     matched = new boolean[spec.marksRight() ? count : 0];
-    if (groups.size() == count) {
-      firstOfGroup = null;
-      nextInGroup = new int[0];
-      return;
-    }
     firstOfGroup = new int[groups.size()];
-    nextInGroup = groupOfRow;
+
     Arrays.fill(firstOfGroup, END);
     for (int row = count - 1; row >= 0; row--) {
       int group = groupOfRow[row];
-      nextInGroup[row] = firstOfGroup[group];
+      groupOfRow[row] = firstOfGroup[group];
       firstOfGroup[group] = row;
     }
+    nextInGroup = groups.size() == count ? null : groupOfRow;
   }
 
   int size() {
@@ -111,14 +72,18 @@ final class JoinTable {
         matches[row] = nulls[row] ? END : matches[row];
       }
     }
-    for (int row = 0; firstOfGroup != null && row < matches.length; row++) {
+    for (int row = 0; row < matches.length; row++) {
       matches[row] = matches[row] == END ? END : firstOfGroup[matches[row]];
     }
     return matches;
   }
 
+  boolean hasUniqueKeys() {
+    return nextInGroup == null;
+  }
+
   int nextMatch(int row) {
-    return firstOfGroup == null ? END : nextInGroup[row];
+    return nextInGroup == null ? END : nextInGroup[row];
   }
 
   void markMatched(int row) {

@@ -40,9 +40,17 @@ final class Matches extends AbstractIterator<Page> {
     this.left = left;
     this.outcomes = outcomes;
     this.candidates = table.firstMatches(left);
-    this.pairsPerPage =
-        Pages.rowsPerPage(
-            Pages.TARGET_BYTES, left.getSizeInBytes() / outcomes.length + table.bytesPerRow(), 1);
+    int matching = 0;
+    for (int candidate : candidates) {
+      matching += ~candidate >>> 31;
+    }
+    this.row = matching == 0 ? candidates.length : 0;
+    int fitting =
+        spec.putsOutPairs() || residual != null
+            ? Pages.rowsPerPage(
+                Pages.TARGET_BYTES, Pages.bytesPerRow(left) + table.bytesPerRow(), 1)
+            : Pages.MAX_ROWS;
+    this.pairsPerPage = table.hasUniqueKeys() ? Math.min(matching + 1, fitting) : fitting;
   }
 
   @Override
@@ -52,8 +60,14 @@ final class Matches extends AbstractIterator<Page> {
     }
     int[] leftRows = new int[pairsPerPage];
     int[] rightRows = new int[pairsPerPage];
+    boolean oneEach =
+        table.hasUniqueKeys() || (residual == null && !spec.putsOutPairs() && !spec.marksRight());
     int count =
-        spec.putsOutPairs() ? allPairs(leftRows, rightRows) : undecidedPairs(leftRows, rightRows);
+        oneEach
+            ? firstPairs(leftRows, rightRows)
+            : spec.putsOutPairs()
+                ? allPairs(leftRows, rightRows)
+                : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
       count = filter(residual, leftRows, rightRows, count);
     }
@@ -64,6 +78,19 @@ final class Matches extends AbstractIterator<Page> {
     return Pages.sideBySide(
         isEachRowOnce(leftRows, count) ? left : left.getPositions(leftRows, 0, count),
         table.select(rightRows, count));
+  }
+
+  /** One pair for each row that has any, in a loop with no branch to mispredict. */
+  private int firstPairs(int[] leftRows, int[] rightRows) {
+    int count = 0;
+    int current = row;
+    for (; current < candidates.length && count < leftRows.length; current++) {
+      leftRows[count] = current;
+      rightRows[count] = candidates[current];
+      count += ~candidates[current] >>> 31;
+    }
+    row = current;
+    return count;
   }
 
   private int allPairs(int[] leftRows, int[] rightRows) {
@@ -99,7 +126,7 @@ final class Matches extends AbstractIterator<Page> {
       } else {
         leftRows[count] = row;
         rightRows[count++] = right;
-        candidates[row] = residual == null && !aboutRight ? JoinTable.END : table.nextMatch(right);
+        candidates[row] = table.nextMatch(right);
       }
     }
     return count;

@@ -57,7 +57,7 @@ record SpilledJoin(
     private final int partition;
     private final Iterator<Page> rightPages;
     private final List<byte[]> outcomes = new ArrayList<>();
-    private JoinTable.Builder table;
+    private final TableBuilder table;
     private Iterator<Page> output = Pages.none();
     private boolean loadedAll;
 
@@ -65,7 +65,7 @@ record SpilledJoin(
       this.owner = owner;
       this.partition = partition;
       this.rightPages = owner.files.right().read(partition);
-      this.table = new JoinTable.Builder(owner.spec);
+      this.table = new TableBuilder(owner.spec);
     }
 
     @Override
@@ -81,14 +81,17 @@ record SpilledJoin(
       loadedAll = !rightPages.hasNext();
       if (loadedAll || full) {
         boolean split = !loadedAll && owner.depth < MAX_DEPTH && !owner.spec.rightKeys().isEmpty();
-        output = split ? owner.splitAgain(partition) : probe(table.build(), loadedAll);
+        if (split) {
+          table.take();
+        }
+        output = split ? owner.splitAgain(partition) : table.build(this::probe);
         loadedAll |= split;
-        table = new JoinTable.Builder(owner.spec);
       }
       return Pages.PAUSE;
     }
 
-    private Iterator<Page> probe(JoinTable part, boolean last) {
+    private Iterator<Page> probe(JoinTable part) {
+      boolean last = loadedAll;
       Iterator<byte[]> earlier = List.copyOf(outcomes).iterator();
       return Pages.then(
           Pages.flatMap(

@@ -140,4 +140,14 @@ public final class Pages {
         .mapToObj(column -> Vector.of(types.get(column), page.getBlock(column)))
         .toList();
   }
+
+  /** About what a row weighs. The exact size of a view would take a pass over its rows. */
+  public static long bytesPerRow(Page page) {
+    long bytes = 0;
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      Block values = page.getBlock(column).getUnderlyingValueBlock();
+      bytes += values.getSizeInBytes() / Math.max(1, values.getPositionCount());
+    }
+    return bytes;
+  }
 }
