@@ -26,7 +26,7 @@ final class Holding {
   private record Arrivals(long heardAt, Amounts total) {}
 
   private final long firstLedger;
-  private final long inheritedLeaseEnd;
+
   private final Deque<Arrivals> lastMinute = new ArrayDeque<>();
   private final Traffic.Counter traffic = new Traffic.Counter();
   private Amounts arrivedAMinuteAgo = Amounts.ZERO;
@@ -35,6 +35,7 @@ final class Holding {
   private long askedAt = NEVER;
   private long adopted;
   private long settled;
+  private long inheritedLeaseEnd;
   private long leaseEnd = NEVER;
   private long busyUntil = NEVER;
 
@@ -53,6 +54,10 @@ final class Holding {
     }
     askedAt = beat.askedAt();
     adopted = beat.adopted();
+    if (adopted >= firstLedger) {
+      // Only now can a deposed keeper no longer renew it.
+      inheritedLeaseEnd = Math.min(inheritedLeaseEnd, now);
+    }
     settled = beat.settled();
     usage = reported;
     if (usage.inUse(Limit.REQUESTS_PER_SECOND) > share.granted().perSecond() / STEPS) {
@@ -132,10 +137,8 @@ final class Holding {
     return usage.spent().get(limit) + target / REACH_DIVISOR + waiting;
   }
 
-  /** Until the holder has obeyed this keeper once, a deposed one may still be renewing it. */
   private long lastArrival() {
-    return (adopted >= firstLedger ? leaseEnd : Math.max(leaseEnd, inheritedLeaseEnd))
-        + LAST_ARRIVAL;
+    return Math.max(leaseEnd, inheritedLeaseEnd) + LAST_ARRIVAL;
   }
 
   private void forgetOldArrivals(long now) {
