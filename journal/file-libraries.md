@@ -51,3 +51,9 @@ cell). The seventh is a space after each comma, which is kept, as PostgreSQL kee
 COPY has two duties that collide: give PostgreSQL's rows, and do not misread a file. PostgreSQL reads `01/02/2026` as
 January, loads `,,,` as a row, and ignores the order of a header. In each case we fail and name the way to settle it,
 which breaks neither duty, though a script that relied on PostgreSQL needs that option.
+
+## Manifests
+
+We first cached manifests as bytes only, since planning 10,000 one-column files took 63 ms. On 80 workers with 300
+analysts, decoding them twice a query took 55% of a coordinator's CPU. Parsed file lists are now kept for each snapshot,
+up to 100,000 files times columns; a larger table is still planned from its manifests.

@@ -52,11 +52,13 @@ public final class TableScanner implements Scanner {
   private static final long BLIND_SPLIT_BYTES = 32 << 20;
 
   private final MetadataFiles metadata;
+  private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
   private final Estimator estimator;
 
   public TableScanner(MetadataFiles metadata, ParquetFiles parquet, Estimator estimator) {
     this.metadata = metadata;
+    this.snapshots = new SnapshotFiles(metadata);
     this.parquet = parquet;
     this.estimator = estimator;
   }
@@ -80,7 +82,7 @@ public final class TableScanner implements Scanner {
   private List<FileScanTask> plan(Scan scan) {
     TableMetadata table = table(scan);
     Predicate<String> named = Pruning.files(scan);
-    return plan(metadata, table, Pruning.of(scan, TableSchema.of(table))).stream()
+    return snapshots.matching(table, Pruning.of(scan, TableSchema.of(table))).stream()
         .filter(task -> named.test(task.file().location()))
         .toList();
   }
