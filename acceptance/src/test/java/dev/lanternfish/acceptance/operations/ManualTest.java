@@ -41,6 +41,7 @@ class ManualTest {
   @MethodSource("pages")
   void examplesRun(String page) throws Exception {
     String script = examples(HOME.resolve(page));
+    assertThat(script).as("a test reaches no outside store").doesNotContain("s3://");
     try (TestCluster cluster = TestCluster.start(1, 1);
         Sql sql = cluster.connect()) {
       Path data = cluster.dir().resolve("data");
