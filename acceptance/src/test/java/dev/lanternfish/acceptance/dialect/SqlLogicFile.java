@@ -39,11 +39,11 @@ final class SqlLogicFile {
 
   private SqlLogicFile() {}
 
-  /** Runs about that many of the queries, evenly spread, and the statements before the last one. */
+  /** Runs that many of the queries, evenly spread, and the statements before the last one. The index files have statements throughout, so there they are the first ones. */
   static List<Result> run(String name, int queries, SideBySide both) throws IOException {
     SltTestFile file = new SltTestFile(name);
     file.parse(new OptionsParser(false, System.out, System.err).getOptions());
-    int stride = Math.max(1, file.getTestCount() / queries);
+    int stride = name.contains("/index/") ? 1 : Math.max(1, file.getTestCount() / queries);
     List<Result> results = new ArrayList<>();
     int seen = 0;
     List<String> pending = new ArrayList<>();
@@ -51,7 +51,9 @@ final class SqlLogicFile {
       if (operation instanceof SltSqlStatement statement) {
         if (statement.shouldPass
             && !statement.statement.matches("(?s)\\s*(CREATE|DROP) (UNIQUE )?INDEX.*")) {
-          add(pending, statement.statement.replace(" PRIMARY KEY", "").strip());
+          String sql = statement.statement.replace(" PRIMARY KEY", "").strip();
+          // SQLite drops a view that others read, which PostgreSQL does only with CASCADE.
+          add(pending, sql.replaceFirst("^DROP VIEW (\\w+)$", "DROP VIEW IF EXISTS $1 CASCADE"));
         }
       } else if (results.size() < queries && seen++ % stride == 0) {
         pending.forEach(both::setUp);

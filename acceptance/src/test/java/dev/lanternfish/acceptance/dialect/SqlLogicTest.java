@@ -29,8 +29,8 @@ class SqlLogicTest {
   private static final String FILES =
       System.getProperty(
           "logic.files",
-          "select[12]|(random/\\w+|index/(between|in|orderby|random)/10)/slt_good_0");
-  private static final int QUERIES = Integer.getInteger("logic.queries", 100);
+          "select[1-5]|(random/\\w+|index/(between|in|orderby|random)/10)/slt_good_0");
+  private static final int QUERIES = Integer.getInteger("logic.queries", 50);
 
   @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1);
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
