@@ -124,6 +124,7 @@ WITH few AS (SELECT id FROM tickets LIMIT 2) SELECT count(*) FROM few JOIN few a
 WITH RECURSIVE plain AS (SELECT 1 UNION SELECT 2) TABLE plain
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 10) SELECT sum(i) FROM n
 SELECT id, (WITH RECURSIVE up AS (SELECT t.id AS n UNION ALL SELECT u.id FROM tickets u, up WHERE u.id = n + 4) SELECT max(n) FROM up) FROM tickets t
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 12) SELECT string_agg(i::text, ',') FROM (SELECT i FROM n LIMIT 5) s
 WITH RECURSIVE ring (i) AS (SELECT 0 UNION SELECT (i + 1) % 4 FROM ring) TABLE ring
 WITH RECURSIVE chain AS (SELECT id, body AS path FROM tickets WHERE id = 1 UNION ALL SELECT t.id, path || '>' || t.id FROM chain JOIN tickets t ON t.id = chain.id + 1) TABLE chain
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 0.5 FROM n) TABLE n

@@ -1,5 +1,7 @@
 -- PostgreSQL runs each of these. Lanternfish must refuse it with 0A000.
 WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 300) SELECT * FROM n WHERE i = 200
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n LIMIT 5
+WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 300) SELECT count(*) FROM n
 WITH chance AS (SELECT random()) SELECT 1 FROM chance a, chance b
 WITH gone AS (DELETE FROM nothing RETURNING n) TABLE gone
 SELECT (1, 2)
