@@ -16,6 +16,10 @@ UPDATE stock SET amount = amount * 2, label = DEFAULT WHERE amount > 3
 UPDATE stock s SET (id, amount) = (s.id + 100, id) WHERE label IS NULL
 UPDATE stock SET amount = 10 / (id - 1) WHERE id <> 1
 UPDATE stock SET amount = (SELECT max(price) FROM tickets t WHERE t.id = stock.id)
+UPDATE stock SET amount = 5 WHERE nullif(id, 1) > 0 AND 10 / (id - 1) = 10
+DELETE FROM stock WHERE nullif(id, -1) > 0 AND 1000 / (id + 1) = 200
+MERGE INTO stock USING (VALUES (1), (2)) v (n) ON id = n WHEN MATCHED AND nullif(id, 1) > 0 AND 10 / (id - 1) = 10 THEN UPDATE SET amount = 6
+INSERT INTO stock VALUES (4)
 UPDATE stock SET amount = 0 WHERE false
 UPDATE stock SET id = NULL WHERE id = 2
 UPDATE stock SET id = 1, id = 2

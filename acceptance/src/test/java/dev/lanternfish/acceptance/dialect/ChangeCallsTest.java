@@ -22,6 +22,7 @@ class ChangeCallsTest {
           """
           5; 5; 5; UPDATE notes SET label = ai_summarize(body) WHERE label IS NULL
           5; 5; 5; UPDATE notes SET label = ai_summarize(body) WHERE label IS NULL AND ai_summarize(body) IS NOT NULL
+          5; 5; 5; UPDATE notes SET label = ai_summarize(body) WHERE ai_summarize(body) <> '' AND label IS NULL
           0; 0; 0; UPDATE notes SET label = ai_summarize(body) WHERE id > 20
           3; 3; 3; UPDATE notes SET label = ai_summarize(body) WHERE id IN (SELECT id FROM notes LIMIT 3)
           2; 2; 2; UPDATE notes SET label = ai_summarize(body) FROM (VALUES (1), (1), (12)) v (n) WHERE id = n

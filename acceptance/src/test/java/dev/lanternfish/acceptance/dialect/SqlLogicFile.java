@@ -39,7 +39,10 @@ final class SqlLogicFile {
 
   private SqlLogicFile() {}
 
-  /** Runs that many of the queries, evenly spread, and the statements before the last one. The index files have statements throughout, so there they are the first ones. */
+  /**
+   * Runs that many of the queries, evenly spread, and the statements before the last one. The index
+   * files have statements throughout, so there they are the first ones.
+   */
   static List<Result> run(String name, int queries, SideBySide both) throws IOException {
     SltTestFile file = new SltTestFile(name);
     file.parse(new OptionsParser(false, System.out, System.err).getOptions());

@@ -84,7 +84,7 @@ final class MergeBinder {
   private Term chooseAction() {
     List<Term> branches = new ArrayList<>();
     for (int i = 0; i < clauses.size(); i++) {
-      branches.add(scope.condition(clauses.get(i).condition(), "WHEN"));
+      branches.add(Terms.holds(scope.condition(clauses.get(i).condition(), "WHEN")));
       branches.add(
           clauses.get(i).action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(i + 1));
     }

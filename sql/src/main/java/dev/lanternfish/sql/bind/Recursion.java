@@ -3,6 +3,8 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -70,14 +72,16 @@ final class Recursion {
     }
     // Inside an expression, the planner copies every round again to remove the correlation.
     int rounds = scope.outer() != null ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
-    List<Output> parts = new ArrayList<>(List.of(numbered(first, 0), numbered(fitted(second, first), 1)));
+    List<Output> parts =
+        new ArrayList<>(List.of(numbered(first, 0), numbered(fitted(second, first), 1)));
     IntStream.rangeClosed(2, rounds).forEach(number -> parts.add(numbered(round(number), number)));
     parts.add(numbered(overflow(rounds), rounds + 1));
     return Optional.of(inRoundOrder(union(Rel.SetKind.UNION_ALL, parts)));
   }
 
   private static Output numbered(Output rows, int round) {
-    return new Output(rows.rel(), Terms.concat(rows.fields(), List.of(new Field("round", Terms.integer(round)))));
+    return new Output(
+        rows.rel(), Terms.concat(rows.fields(), List.of(new Field("round", Terms.integer(round)))));
   }
 
   /**
@@ -89,10 +93,16 @@ final class Recursion {
     Output rows = new Output(all.rel(), all.fields().subList(0, all.fields().size() - 1));
     if (kind == Rel.SetKind.UNION) {
       List<Assignment> keys =
-          rows.fields().stream().map(field -> Assignment.of(field.name(), scope.typing().key(field.value()))).toList();
+          rows.fields().stream()
+              .map(field -> Assignment.of(field.name(), scope.typing().key(field.value())))
+              .toList();
       Variable first = new Variable("round", SqlType.INTEGER);
-      Rel.AggregateValue least = new Rel.AggregateValue(first, "min", List.of(round), false, null, List.of());
-      rows = Output.of(new Rel.Aggregate(all.rel(), keys, List.of(least)), keys.stream().map(Assignment::variable).toList());
+      Rel.AggregateValue least =
+          new Rel.AggregateValue(first, "min", List.of(round), false, null, List.of());
+      rows =
+          Output.of(
+              new Rel.Aggregate(all.rel(), keys, List.of(least)),
+              keys.stream().map(Assignment::variable).toList());
       round = first;
     }
     return rows.over(new Rel.Sort(rows.rel(), List.of(new Ordering(round, false, false))));

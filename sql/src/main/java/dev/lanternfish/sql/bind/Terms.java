@@ -72,6 +72,13 @@ final class Terms {
         : new Term.Special(Expr.Form.CASE, concat(branches, List.of(otherwise)), otherwise.type());
   }
 
+  /** Whether a filter would keep the row. As in a filter, a NULL conjunct spares the later ones. */
+  static Term holds(Term condition) {
+    return condition instanceof Term.Special special && special.form() == Expr.Form.AND
+        ? and(special.arguments().stream().map(Terms::holds).toList())
+        : choose(List.of(condition, TRUE), FALSE);
+  }
+
   static Term coalesce(List<Term> operands) {
     return new Term.Special(Expr.Form.COALESCE, operands, operands.getFirst().type());
   }

@@ -60,9 +60,9 @@ final class UpdateBinder {
     return others == Source.NONE ? where : Terms.exists(new Rel.Filter(others.rel(), where));
   }
 
-  /** Never NULL. Unlike IS TRUE, this lets a NULL conjunct spare the calls in the others. */
+  /** Never NULL. */
   private Term isChosen() {
-    return others == Source.NONE ? Terms.choose(List.of(where, Terms.TRUE), Terms.FALSE) : chosen();
+    return others == Source.NONE ? Terms.holds(where) : chosen();
   }
 
   private Query remaining(List<String> files) {
