@@ -10,10 +10,14 @@ import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,6 +94,28 @@ class MemoryTest {
       assertThat(Rig.settled(rig::calls)).isLessThan(ROWS / 2);
       assertThat(copy.readFromCopy()).isNotEmpty();
       sql.connection().abort(Runnable::run);
+    }
+  }
+
+  @Test
+  void idleCursorsMakeRoomForOtherStatementsAndThenGoOn() throws Exception {
+    List<ResultSet> cursors = new ArrayList<>();
+    try (Sql sql = cluster.connect()) {
+      sql.connection().setAutoCommit(false);
+      // Their readers alone would fill the worker's pool.
+      for (int cursor = 0; cursor < 130; cursor++) {
+        Statement statement = sql.connection().createStatement();
+        statement.setFetchSize(1000);
+        cursors.add(statement.executeQuery("SELECT id, body FROM tickets"));
+      }
+      for (ResultSet rows : cursors.subList(0, 5)) {
+        List<Long> ids = new ArrayList<>();
+        while (rows.next()) {
+          ids.add(rows.getLong(1));
+        }
+        assertThat(ids.stream().sorted().toList())
+            .isEqualTo(LongStream.rangeClosed(1, ROWS).boxed().toList());
+      }
     }
   }
 

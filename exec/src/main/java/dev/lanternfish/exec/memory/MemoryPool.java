@@ -1,14 +1,16 @@
 package dev.lanternfish.exec.memory;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that a node's operators may hold.
  *
  * <p>A task is admitted with the minimum that all its operators need to make progress. Anything
  * more is granted only if it is free now, and an operator that is refused spills or pushes back.
- * Nothing ever waits for memory while holding some, so nothing can deadlock.
+ * Only a parked scan ever waits for memory, and {@link TaskMemory#tryReclaim} bounds that wait.
  */
 public final class MemoryPool {
   /** Growth stops here, which leaves room to admit tasks. */
@@ -22,10 +24,14 @@ public final class MemoryPool {
   /** Their growth stops here, so that one job cannot keep out the analysts' calls. */
   private static final double CALLING_GROWTH_SHARE = 0.4;
 
+  private static final Duration LATELY = Duration.ofSeconds(5);
+
   private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
   private long usedBytes;
   private long callingBytes;
+  private long refusedNanos = System.nanoTime() - LATELY.toNanos();
+  private @Nullable Reservation overdraft;
 
   public MemoryPool(long capacity) {
     this.capacity = capacity;
@@ -65,9 +71,22 @@ public final class MemoryPool {
         usedBytes + bytes <= capacity
             && (!calling || callingBytes + bytes <= capacity * CALLING_SHARE);
     if (!fits && usedBytes > usedBytes(statement)) {
+      refusedNanos = System.nanoTime();
       return false;
     }
     add(statement, calling, bytes);
+    return true;
+  }
+
+  synchronized boolean hasRefusedLately() {
+    return System.nanoTime() - refusedNanos < LATELY.toNanos();
+  }
+
+  synchronized boolean tryOverdraw(Reservation reservation) {
+    if (overdraft != null && !overdraft.isClosed()) {
+      return false;
+    }
+    overdraft = reservation;
     return true;
   }
 

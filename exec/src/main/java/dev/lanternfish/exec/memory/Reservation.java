@@ -12,12 +12,20 @@ public final class Reservation implements AutoCloseable {
   private final long minimumBytes;
   private long bytes;
   private long takenBytes;
-  private boolean closed;
+  private volatile boolean closed;
 
   Reservation(TaskMemory task, long minimumBytes) {
     this.task = task;
     this.minimumBytes = minimumBytes;
     this.takenBytes = minimumBytes;
+  }
+
+  public long minimumBytes() {
+    return minimumBytes;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   public synchronized long bytes() {

@@ -1,5 +1,7 @@
 package dev.lanternfish.exec.memory;
 
+import java.util.Optional;
+
 /** One task's part of a {@link MemoryPool}. Any thread may use it. */
 public final class TaskMemory implements AutoCloseable {
   private final MemoryPool pool;
@@ -34,6 +36,29 @@ public final class TaskMemory implements AutoCloseable {
   /** A reservation that takes over part of what admission set aside, and frees it on closing. */
   public Reservation reserve(long minimumBytes) {
     return new Reservation(this, minimumBytes);
+  }
+
+  /** Whether a statement was lately turned away for want of memory. */
+  public boolean isWantedByOthers() {
+    return pool.hasRefusedLately();
+  }
+
+  /**
+   * Takes back a minimum that an idle operator gave up. One such reservation at a time may overdraw
+   * the pool, so each gets its turn even if idle statements hold all the rest.
+   */
+  public Optional<Reservation> tryReclaim(long minimumBytes) {
+    synchronized (pool) {
+      Reservation reservation = reserve(minimumBytes);
+      if (tryAdmit(minimumBytes)) {
+        return Optional.of(reservation);
+      }
+      if (!pool.tryOverdraw(reservation)) {
+        return Optional.empty();
+      }
+      add(minimumBytes);
+      return Optional.of(reservation);
+    }
   }
 
   public boolean hasRoomToSpare(long more) {

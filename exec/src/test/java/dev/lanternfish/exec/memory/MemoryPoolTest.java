@@ -59,6 +59,18 @@ class MemoryPoolTest {
   }
 
   @Test
+  void parkedScansOverdrawAFullPoolOneAtATime() {
+    pool.account("idle", false).tryAdmit(100 * MB);
+    Reservation first = pool.account("a", false).tryReclaim(16 * MB).orElseThrow();
+    TaskMemory second = pool.account("b", false);
+    assertThat(second.tryReclaim(16 * MB)).isEmpty();
+    assertThat(second.isWantedByOthers()).isTrue();
+    first.close();
+    assertThat(second.tryReclaim(16 * MB)).isPresent();
+    assertThat(pool.usedBytes()).isEqualTo(116 * MB);
+  }
+
+  @Test
   void whatCannotSpillFailsWithItsName() {
     assertThatThrownBy(() -> pool.account("q", false).reserve().resize(70 * MB, "a sort"))
         .hasMessageContaining("a sort needs 70 MB");

@@ -34,6 +34,9 @@ final class Layout {
   private static final int MIN_WINDOW_BYTES = 32 << 10;
   private static final int MAX_WINDOW_BYTES = 1 << 20;
 
+  /** A cursor may lie idle for hours, with its window full. */
+  private static final int PACED_WINDOW_BYTES = 128 << 10;
+
   private final Statement statement;
   private final List<Fragment> fragments;
   private final List<Peer> workers;
@@ -138,7 +141,10 @@ final class Layout {
     List<Stage.Slot> sending = senders.stream().flatMap(stage -> stage.slots.stream()).toList();
     int expected = senders.stream().mapToInt(stage -> stage.size.tasks()).sum();
     int window =
-        Math.clamp(READER_WINDOW_BYTES / Math.max(1, expected), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        Math.clamp(
+            READER_WINDOW_BYTES / Math.max(1, expected),
+            MIN_WINDOW_BYTES,
+            statement.isPaced() ? PACED_WINDOW_BYTES : MAX_WINDOW_BYTES);
     boolean merged = !source.mergeKeys().isEmpty();
     // A stage that may add tasks counts as one more sender, until it will add none.
     int ends =

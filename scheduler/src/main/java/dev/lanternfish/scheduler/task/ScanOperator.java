@@ -1,6 +1,11 @@
 package dev.lanternfish.scheduler.task;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.SourceOperator;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.scheduler.protocol.TaskMethods.NextSplit;
 import dev.lanternfish.tables.PageSource;
@@ -16,17 +21,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads splits, asking for each only when it has read the last. It filters and projects too, so a
  * column is decoded only for pages that have a row left.
+ *
+ * <p>A reader is most of what a waiting statement holds. So a scan that is held up while other
+ * statements are being turned away parks: it closes its reader, and opens it again when needed.
  */
 final class ScanOperator implements SourceOperator {
+  private static final long PARK_AFTER_MILLIS = 1000;
+  private static final long RECLAIM_EVERY_MILLIS = 20;
+
   private final Supplier<CompletableFuture<NextSplit>> splits;
   private final Function<Split, PageSource> open;
   private final PageProcessor processor;
   private final LongAdder scannedRows;
+  private final TaskMemory taskMemory;
+  private final long readerBytes;
+
+  /** Null while parked. */
+  private @Nullable Reservation memory;
+
   private @Nullable CompletableFuture<NextSplit> asked;
-  private @Nullable PageSource source;
+
+  /** The answered request that the driver has been shown, which is no reason to wake it again. */
+  private @Nullable CompletableFuture<NextSplit> seenAsked;
+
+  private @Nullable SplitReader reader;
+  private CompletableFuture<?> timer = NOT_BLOCKED;
+  private boolean pulledSinceTimer;
   private boolean finished;
 
   ScanOperator(
+      OperatorContext context,
       Supplier<CompletableFuture<NextSplit>> splits,
       Function<Split, PageSource> open,
       PageProcessor processor,
@@ -35,24 +59,40 @@ final class ScanOperator implements SourceOperator {
     this.open = open;
     this.processor = processor;
     this.scannedRows = scannedRows;
+    taskMemory = context.task().memory();
+    memory = context.memory();
+    readerBytes = memory.minimumBytes();
   }
 
   @Override
   public @Nullable Page getOutput() {
-    if (source == null) {
-      openNext();
+    pulledSinceTimer = true;
+    if (memory == null && !unpark()) {
       return null;
     }
-    SourcePage page = source.next();
+    if (reader == null) {
+      takeSplit();
+      return null;
+    }
+    SourcePage page = reader.next();
     if (page == null) {
-      close();
+      reader.close();
+      reader = null;
       return null;
     }
     scannedRows.add(page.getPositionCount());
     return processor.process(page);
   }
 
-  private void openNext() {
+  private boolean unpark() {
+    memory = taskMemory.tryReclaim(readerBytes).orElse(null);
+    if (memory == null && timer.isDone()) {
+      timer = after(RECLAIM_EVERY_MILLIS);
+    }
+    return memory != null;
+  }
+
+  private void takeSplit() {
     if (asked == null) {
       asked = splits.get();
     }
@@ -60,18 +100,37 @@ final class ScanOperator implements SourceOperator {
       Split split = asked.join().split();
       asked = null;
       finished = split == null;
-      source = split == null ? null : open.apply(split);
+      reader = split == null ? null : new SplitReader(() -> open.apply(split));
     }
   }
 
   @Override
   public boolean isWorking() {
-    return asked == null;
+    return memory != null && asked == null;
   }
 
+  /**
+   * The driver asks whenever it is about to sleep, so this is where a scan sees that it is idle.
+   */
   @Override
   public CompletableFuture<?> blocked() {
-    return asked == null ? NOT_BLOCKED : asked;
+    if (asked != null && asked != seenAsked) {
+      seenAsked = asked.isDone() ? asked : null;
+      return asked;
+    }
+    if (memory != null && timer.isDone()) {
+      if (!pulledSinceTimer && timer != NOT_BLOCKED && taskMemory.isWantedByOthers()) {
+        close();
+      } else {
+        pulledSinceTimer = false;
+        timer = after(PARK_AFTER_MILLIS);
+      }
+    }
+    return timer;
+  }
+
+  private static CompletableFuture<?> after(long millis) {
+    return new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS);
   }
 
   @Override
@@ -81,10 +140,12 @@ final class ScanOperator implements SourceOperator {
 
   @Override
   public void close() {
-    PageSource closing = source;
-    source = null;
-    if (closing != null) {
-      closing.close();
+    timer.cancel(false);
+    try (Reservation _ = memory) {
+      memory = null;
+      if (reader != null) {
+        reader.close();
+      }
     }
   }
 }

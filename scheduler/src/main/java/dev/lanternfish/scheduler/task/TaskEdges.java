@@ -84,6 +84,7 @@ final class TaskEdges implements OperatorPlanner {
             spec.size().readerBytes(),
             context ->
                 new ScanOperator(
+                    context,
                     () ->
                         site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
                     split -> site.node().storage().open(scan, split),

@@ -1,0 +1,52 @@
+package dev.lanternfish.scheduler.task;
+
+import dev.lanternfish.tables.PageSource;
+import io.trino.spi.connector.SourcePage;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one split. It can be closed part of the way through, and then goes on where it was. */
+final class SplitReader implements PageSource {
+  private final Supplier<PageSource> open;
+  private @Nullable PageSource source;
+  private long returnedRows;
+
+  /** How far the open source has got. */
+  private long sourceRows;
+
+  SplitReader(Supplier<PageSource> open) {
+    this.open = open;
+  }
+
+  @Override
+  public @Nullable SourcePage next() {
+    if (source == null) {
+      source = open.get();
+      sourceRows = 0;
+    }
+    for (SourcePage page = source.next(); page != null; page = source.next()) {
+      int rows = page.getPositionCount();
+      long seen = returnedRows - sourceRows;
+      sourceRows += rows;
+      if (seen < rows) {
+        if (seen > 0) {
+          int[] unseen = IntStream.range((int) seen, rows).toArray();
+          page.selectPositions(unseen, 0, unseen.length);
+        }
+        returnedRows = sourceRows;
+        return page;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    PageSource closing = source;
+    source = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}
