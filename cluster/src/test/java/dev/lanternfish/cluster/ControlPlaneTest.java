@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.StatementLeases.End;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.ModelSettings;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +119,24 @@ class ControlPlaneTest {
     start("coordinator", Role.COORDINATOR, "secret").cluster.joined().join();
     assertThatThrownBy(start("worker", Role.WORKER, "other").cluster.joined()::join)
         .hasMessageContaining("different cluster secret");
+  }
+
+  @Test
+  void aSecondLiveNodeOfOneNameIsRefused() {
+    Node coordinator = start("coordinator", Role.COORDINATOR, "secret");
+    Node first = start("worker", Role.WORKER, "secret");
+    first.cluster.joined().join();
+    assertThatThrownBy(start("worker", Role.WORKER, "secret").cluster.joined()::join)
+        .hasMessageContaining("the name is taken by " + first.rpc.self());
+    assertThat(coordinator.cluster.membership().activeWorkers())
+        .containsExactly(first.cluster.membership().self());
+  }
+
+  @Test
+  void aLedgerOfANewerFormatIsRefused() {
+    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 2)));
+    assertThatThrownBy(start("coordinator", Role.COORDINATOR, "secret").cluster.joined()::join)
+        .hasMessageContaining("format 2");
   }
 
   private Node start(String name, Role role, String secret) {

@@ -34,6 +34,7 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     Channel channel = context.channel();
+    connection.attach(channel);
     boolean tls = security.needsTls(channel);
     int flags =
         (tls ? Handshake.TLS_FLAG : 0)

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +63,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
       String host = advertisedHost(config, address);
       security.prepareFor(address);
       var server =
-          transport
-              .server()
-              .option(ChannelOption.AUTO_READ, false)
-              .childHandler(onNew(channel -> ServerHandshake.begin(channel, security, this)));
+          transport.server().option(ChannelOption.AUTO_READ, false).childHandler(new Acceptor());
       listener = Transport.listen(server, config.listenHost(), config.port(), "other nodes");
       int port = ((InetSocketAddress) listener.localAddress()).getPort();
       self = new Peer(config.name(), new SecureRandom().nextLong(), host, port);
@@ -172,12 +168,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
             .client()
             .clone(thread)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) connection.timeout().toMillis())
-            .handler(
-                onNew(
-                    channel -> {
-                      channel.pipeline().addLast(handshake);
-                      connection.attach(channel);
-                    }))
+            .handler(handshake)
             .connect(address);
     connecting.addListener(
         result -> {
@@ -197,13 +188,11 @@ public final class RpcServer implements Rpc, AutoCloseable {
         : config.listenHost();
   }
 
-  private static ChannelInitializer<Channel> onNew(Consumer<Channel> setUp) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        setUp.accept(channel);
-      }
-    };
+  private final class Acceptor extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      ServerHandshake.begin(channel, security, RpcServer.this);
+    }
   }
 
   /** Hands a connection's events to its topic's receiver, and forgets it once it has closed. */

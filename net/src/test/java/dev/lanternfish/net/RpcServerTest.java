@@ -151,7 +151,8 @@ class RpcServerTest {
     server.close();
     assertThat(failure(patient)).isInstanceOf(PeerLostException.class);
     assertThat(failure(asker.call(server.self(), GREET, "x")))
-        .isInstanceOf(PeerLostException.class);
+        .isInstanceOf(PeerLostException.class)
+        .hasMessageContaining("refused");
   }
 
   @ParameterizedTest

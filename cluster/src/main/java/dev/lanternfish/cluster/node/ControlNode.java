@@ -80,7 +80,7 @@ public final class ControlNode implements Cluster, Membership {
   public void connectionLost(Peer peer, SqlException reason) {
     office.onConnectionLost(peer);
     if (reason.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
-      follower.joined().completeExceptionally(reason);
+      follower.onCannotJoin(reason);
     }
   }
 

@@ -23,9 +23,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Every node's dealings with the keeper: it sends heartbeats, and obeys the renewals. */
-final class Follower {
+final class Follower implements KeeperSearch.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final long WARN_AFTER = 3 * SILENCE;
   private final Environment environment;
   private final Supplier<Load> load;
   private final Runnable onViewChange;
@@ -37,6 +41,7 @@ final class Follower {
   private volatile Member self;
   private volatile KnownView known = KnownView.EMPTY;
   private long adopted;
+  private long lastContact;
   private long lastAsked = NEVER;
   private long lastAnswered = NEVER;
   private long cooledSince = Long.MAX_VALUE;
@@ -55,7 +60,8 @@ final class Follower {
     this.load = load;
     this.onViewChange = onViewChange;
     this.allowances = new Allowances(environment::now);
-    this.search = new KeeperSearch(environment, self, log, office, this::beat);
+    this.search = new KeeperSearch(environment, self, log, office, this);
+    this.lastContact = environment.now();
   }
 
   Member self() {
@@ -91,6 +97,17 @@ final class Follower {
     return inForce;
   }
 
+  @Override
+  public void onNewKeeper() {
+    beat();
+  }
+
+  /** Ends the attempt to join. A node that has joined carries on. */
+  @Override
+  public void onCannotJoin(SqlException reason) {
+    joined.completeExceptionally(reason);
+  }
+
   void tick() {
     if (isDraining() && !search.hearsKeeper()) {
       drained.complete(null);
@@ -99,6 +116,7 @@ final class Follower {
       return;
     }
     search.tick();
+    warnIfAlone();
     boolean waiting = search.hearsKeeper() && (!joined.isDone() || !awaitedCatalogs.isEmpty());
     if (environment.now() - lastAsked >= (waiting ? TICK : HEARTBEAT) - TICK / 2) {
       beat();
@@ -135,7 +153,7 @@ final class Follower {
     nameTakenSince = now - nameTakenAt > RECONNECT ? now : nameTakenSince;
     nameTakenAt = now;
     if (now - nameTakenSince > 2 * SILENCE) {
-      joined.completeExceptionally(
+      onCannotJoin(
           new SqlException(
               SqlState.DUPLICATE_OBJECT,
               "cannot join the cluster: the name is taken by " + taken.by().peer()));
@@ -151,6 +169,23 @@ final class Follower {
     }
     while (!awaitedCatalogs.isEmpty() && awaitedCatalogs.firstKey() <= renewal.catalogInForce()) {
       awaitedCatalogs.pollFirstEntry().getValue().complete(null);
+    }
+  }
+
+  private void warnIfAlone() {
+    long now = environment.now();
+    if (search.hearsKeeper()) {
+      lastContact = now;
+    } else if (now - lastContact >= WARN_AFTER) {
+      lastContact = now;
+      search
+          .keeper()
+          .ifPresent(
+              keeper ->
+                  LOG.warn(
+                      "No answer from the keeper, {}. It must be up, and it and {} must each reach the other's address",
+                      keeper,
+                      self.peer()));
     }
   }
 

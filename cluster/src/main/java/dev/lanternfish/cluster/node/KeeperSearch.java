@@ -14,6 +14,7 @@ import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.Renewal;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,11 +34,17 @@ final class KeeperSearch {
   /** A new keeper calls on all members, so a worker's reads are only a fallback. */
   private static final long IDLE_PERIOD = SECOND;
 
+  interface Listener {
+    void onNewKeeper();
+
+    void onCannotJoin(SqlException reason);
+  }
+
   private final Environment environment;
   private final Member self;
   private final LedgerLog log;
   private final Keeper office;
-  private final Runnable onNewKeeper;
+  private final Listener listener;
   private volatile @Nullable Peer keeper;
   private long newestLedger;
   private long progressAt;
@@ -49,12 +56,12 @@ final class KeeperSearch {
   private boolean failing;
 
   KeeperSearch(
-      Environment environment, Member self, LedgerLog log, Keeper office, Runnable onNewKeeper) {
+      Environment environment, Member self, LedgerLog log, Keeper office, Listener listener) {
     this.environment = environment;
     this.self = self;
     this.log = log;
     this.office = office;
-    this.onNewKeeper = onNewKeeper;
+    this.listener = listener;
   }
 
   Optional<Peer> keeper() {
@@ -84,7 +91,7 @@ final class KeeperSearch {
       keeper = winner;
       stuck = false;
       changedAt = progressAt;
-      onNewKeeper.run();
+      listener.onNewKeeper();
     }
   }
 
@@ -107,14 +114,23 @@ final class KeeperSearch {
               reading = false;
               if (failure == null) {
                 onRead(newest);
-              } else if (!failing) {
-                LOG.warn("Cannot look for the keeper: {}", SqlException.from(failure).getMessage());
+              } else {
+                onFailure(SqlException.from(failure));
               }
-              failing = failure != null;
             });
   }
 
+  private void onFailure(SqlException failure) {
+    if (failure.state() == SqlState.FEATURE_NOT_SUPPORTED) {
+      listener.onCannotJoin(failure);
+    } else if (!failing) {
+      LOG.warn("Cannot look for the keeper: {}", failure.getMessage());
+    }
+    failing = true;
+  }
+
   private void onRead(Optional<Ledger> newest) {
+    failing = false;
     newest.ifPresent(ledger -> learn(ledger.keeper(), ledger.number()));
     // A store that shows less than is known to be in it has lost its way, and is not written to.
     boolean current = newest.map(Ledger::number).orElse(0L) == newestLedger;

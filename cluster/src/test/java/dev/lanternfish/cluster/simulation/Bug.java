@@ -13,7 +13,7 @@ enum Bug {
   QUOTA_LEASE_FROM_RECEIPT,
   /** Likewise for the holder of a statement's lease. */
   STATEMENT_LEASE_FROM_RECEIPT,
-  /** An owner that gives up permits does not report those that are still cooling. */
+  /** An owner does not report the permits that are still cooling. */
   COOLING_NOT_REPORTED,
   /** ALTER GATEWAY returns at its commit. */
   ALTER_RETURNS_EARLY,

@@ -34,7 +34,7 @@ class FaultScheduleTest {
     "NO_DELIVERY_TIMEOUT, over the quota",
     "ENDLESS_QUOTA_LEASE, over the quota",
     "QUOTA_LEASE_FROM_RECEIPT, over the quota",
-    "COOLING_NOT_REPORTED, over the quota",
+    "COOLING_NOT_REPORTED, is used after the faults",
     "ALTER_RETURNS_EARLY, over the quota",
     "STATEMENT_LEASE_FROM_RECEIPT, after its statement ended",
     "TWO_WINNERS, an acknowledged commit is missing",
