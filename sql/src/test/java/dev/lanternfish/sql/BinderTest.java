@@ -60,6 +60,7 @@ class BinderTest {
           SELECT 1 FROM tickets WHERE id = ANY ($1) AND status IN ($2, $3) | [bigint[], character varying, character varying]
           SELECT 1 FROM notes WHERE $1 IS NULL OR id = $1 | [integer]
           INSERT INTO tickets (id, price) VALUES ($1, $2) | [bigint, numeric]
+          SELECT coalesce($1, 1 / 0), percentile_disc($2) WITHIN GROUP (ORDER BY id) FROM notes | [integer, double precision]
           INSERT INTO notes SELECT $1, $2 | [integer, text]
           UPDATE notes SET note = ai_classify(note, $1) WHERE id = $2 | [text[], integer]
           """)

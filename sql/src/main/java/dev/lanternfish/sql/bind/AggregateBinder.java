@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
@@ -96,7 +97,11 @@ final class AggregateBinder {
 
   private Rel.AggregateValue orderedSet(Call call, Scope inside, @Nullable Term filter) {
     List<SortItem> items = call.aggregation().orderBy();
-    List<Term> direct = inside.bindAll(call.arguments());
+    // Only percentiles have a direct argument, and an untyped one is a single fraction.
+    List<Term> direct =
+        inside.bindAll(call.arguments()).stream()
+            .map(term -> Terms.isUntyped(term) ? typing.argument(term, SqlType.DOUBLE) : term)
+            .toList();
     List<Term> bound =
         Terms.concat(direct, inside.bindAll(items.stream().map(SortItem::value).toList()));
     if (Functions.kindOf(call.name()).orElseThrow() == FunctionKind.WINDOW || items.size() > 1) {

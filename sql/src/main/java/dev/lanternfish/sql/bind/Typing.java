@@ -159,7 +159,9 @@ final class Typing {
 
   /** Raises the error of a constant part, such as 1 / 0, even though no row may reach it. */
   void checkConstants(Term term) {
-    ConstantFolder.foldOrFail(toExpr(term), context);
+    if (!isDescribing()) {
+      ConstantFolder.foldOrFail(toExpr(term), context);
+    }
   }
 
   private @Nullable Object evaluate(Expr expr) {
