@@ -52,6 +52,9 @@ def use_psycopg():
             check(cursor.fetchall(), [ROW] * 5)
         with db.cursor().copy("COPY (SELECT a, b FROM by_psycopg) TO STDOUT") as copy:
             check(list(copy.rows()), [(str(ROW[0]), ROW[1])] * 8)
+        with db.cursor().copy("COPY (SELECT a, k FROM by_psycopg) TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(["int8", "text[]"])
+            check(list(copy.rows()), [(ROW[0], ROW[-1])] * 8)
         check(db.execute("SELECT ai_classify(%s, %s)", ["text", ["only"]]).fetchone(), ("only",))
 
 

@@ -1,4 +1,7 @@
 package dev.lanternfish.acceptance.clients;
+import java.io.StringReader;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +18,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import org.postgresql.PGConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clients that analysts use, each run for real. */
+@Timeout(180)
 class ClientsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(1000);
   @AutoClose private static final Postgres postgres = Postgres.start();
@@ -120,7 +125,19 @@ class ClientsTest {
   }
 
   @Test
-  void jdbcReadsMetadata() throws Exception {
+  void aCopyThatFailsEarlyLeavesTheConnectionUsable() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE strict (id int NOT NULL)");
+      var copies = sql.connection().unwrap(PGConnection.class).getCopyAPI();
+      String rows = "\\N\n" + "1\n".repeat(1_000_000);
+      for (int run = 0; run < 5; run++) {
+        assertThatThrownBy(() -> copies.copyIn("COPY strict FROM STDIN", new StringReader(rows))).hasFieldOrPropertyWithValue("SQLState", "23502");
+        assertThat(sql.number("SELECT count(*) FROM strict")).isZero();
+      }
+    }
+  }
+
+  @Test void jdbcReadsMetadata() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE TABLE described (id bigint NOT NULL, price numeric(8, 2), at timestamptz)");
       sql.run("COMMENT ON TABLE described IS 'A remark'");

@@ -1,4 +1,9 @@
 package dev.lanternfish.acceptance.coordinator;
+import java.util.Comparator;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Stream;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
@@ -241,5 +246,23 @@ class SessionsTest {
     assertFails(second, "SELECT * FROM scratch", "42P01");
     first.run("DISCARD ALL");
     assertFails(first, "SELECT * FROM scratch", "42P01");
+  }
+
+  @Test
+  void anExternalTableIsReadInPlaceByThoseWhoAreGrantedIt() throws Exception {
+    first.run("CREATE TABLE elsewhere AS SELECT 7 AS id");
+    Path folder;
+    try (Stream<Path> tables = Files.list(cluster.dir().resolve("store/tables"))) {
+      folder = tables.max(Comparator.comparingLong(path -> path.toFile().lastModified())).orElseThrow();
+    }
+    first.run("CREATE TABLE lake () WITH (external_location = " + Sql.literal(folder) + ")");
+    first.run("INSERT INTO elsewhere VALUES (8)");
+    first.run("CREATE USER cy PASSWORD 'secret'; GRANT SELECT ON lake TO cy");
+    try (Sql cy = logIn("cy", 1)) {
+      assertThat(cy.number("SELECT sum(id) FROM lake")).isEqualTo(15);
+    }
+    assertThatThrownBy(() -> first.run("INSERT INTO lake VALUES (9)")).isInstanceOf(SQLException.class);
+    first.run("DROP TABLE lake");
+    assertThat(first.number("SELECT count(*) FROM elsewhere")).isEqualTo(2);
   }
 }

@@ -36,7 +36,11 @@ public record RelationEntry(
   /** An Iceberg table that another engine writes. */
   public record External(String location, List<Column> columns) implements Body {}
 
-  public record View(String sql, List<Column> columns, List<Dependency> dependencies)
+  /**
+   * @param columnNames as written in CREATE VIEW
+   * @param columns as they were when it was made
+   */
+  public record View(String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
       implements Body {}
 
   /**

@@ -97,7 +97,7 @@ public final class TableAlterations {
   private static RelationEntry.View follow(
       RelationEntry.View view, QualifiedName from, QualifiedName to) {
     return new RelationEntry.View(
-        view.sql(),
+        view.sql(), view.columnNames(),
         view.columns(),
         view.dependencies().stream()
             .map(

@@ -72,7 +72,7 @@ public final class Copies {
   /** Returns the command's tag. */
   public String to(UtilityStatement.CopyTo copy) {
     Optional<CopyFormat> text = textFormat(copy.options());
-    Encoding encoding = text.map(Copies::lines).orElse(BinaryCopy::write);
+    Encoding encoding = text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
     if (copy.path() != null) {
       scope.principal().requireAdministrator("write server-side files");
     }
@@ -104,23 +104,6 @@ public final class Copies {
     return new BufferedInputStream(scope.services().storage().readFile(path));
   }
 
-  private static Encoding lines(CopyFormat format) {
-    return (columns, pages, out) -> {
-      CopyWriter writer = format.writer(columns);
-      Optional<byte[]> header = writer.header();
-      if (header.isPresent()) {
-        out.write(header.get());
-      }
-      long count = 0;
-      while (pages.hasNext()) {
-        Page page = pages.next();
-        for (int position = 0; position < page.getPositionCount(); position++, count++) {
-          out.write(writer.line(page, position));
-        }
-      }
-      return count;
-    };
-  }
 
   private static RowStream rows(PageSource reader) {
     return () -> {

@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.query;
+import dev.lanternfish.cluster.protocol.View;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -112,7 +113,7 @@ public final class StatementCatalog implements CatalogView {
           readOnly(name, pinnedFiles("iceberg", external.location(), Map.of()));
       case RelationEntry.View definition ->
           new Relation.View(
-              name, definition.columns().stream().map(Column::name).toList(), definition.sql());
+              name, definition.columnNames(), definition.sql());
     };
   }
 

@@ -26,6 +26,7 @@ public enum Setting {
       "idle_in_transaction_session_timeout", "0", SettingValues.only("0")),
   // There is no compiler to turn off, but asyncpg does so before it looks up a type.
   JIT("jit", "off", SettingValues::onOff),
+  PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256")),
   SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
   TIME_ZONE("TimeZone", "UTC", SettingValues::timeZone),
@@ -108,7 +109,9 @@ public enum Setting {
   public String parse(String value) {
     try {
       return requireChangeable().apply(value);
-    } catch (IllegalArgumentException | DateTimeException e) {
+    } catch (UnsupportedOperationException e) {
+ throw SqlException.unsupported("setting " + sqlName + " to " + e.getMessage());
+ } catch (IllegalArgumentException | DateTimeException e) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "invalid value for parameter \"%s\": \"%s\" (%s)"

@@ -87,10 +87,7 @@ final class SchemaParser {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.qualifiedName();
     if (tokens.at("(") && !tokens.peek(2).is(",") && !tokens.peek(2).is(")")) {
-      if (tokens.at("(", ")")) {
-        throw SqlException.unsupported("a table without columns");
-      }
-      List<ColumnDefinition> definitions = tokens.parenthesizedList(columns::definition);
+      List<ColumnDefinition> definitions = tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::definition);
       StatementLimits.check(definitions.size(), StatementLimits.MAX_COLUMNS, "columns");
       return new SchemaStatement.CreateTable(
           name, temporary, ifNotExists, definitions, tableOptions());

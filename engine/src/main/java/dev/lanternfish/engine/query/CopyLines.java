@@ -1,0 +1,51 @@
+package dev.lanternfish.engine.query;
+import java.util.ArrayDeque;
+import dev.lanternfish.core.type.Column;
+import java.util.concurrent.CompletableFuture;
+import dev.lanternfish.tables.copy.CopyFormat;
+import dev.lanternfish.tables.copy.CopyWriter;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.io.OutputStream;
+import io.trino.spi.Page;
+import java.util.Queue;
+
+/** Writes the lines of COPY TO. Pages are formatted side by side, and written in their order. */
+final class CopyLines {
+  private static final int PAGES_AHEAD = 4;
+
+  private final CopyFormat format;
+
+  CopyLines(CopyFormat format) {
+    this.format = format;
+  }
+
+  /** Writes each line with one call, and returns the count of rows. */
+  long write(List<Column> columns, Iterator<Page> pages, OutputStream out) throws IOException {
+    Optional<byte[]> header = format.writer(columns).header();
+    if (header.isPresent()) {
+      out.write(header.get());
+    }
+    Queue<CompletableFuture<List<byte[]>>> formatting = new ArrayDeque<>();
+    long count = 0;
+    while (pages.hasNext() || !formatting.isEmpty()) {
+      while (formatting.size() < PAGES_AHEAD && pages.hasNext()) {
+        Page page = pages.next();
+        formatting.add(CompletableFuture.supplyAsync(() -> lines(columns, page), Thread.ofVirtual()::start));
+      }
+      for (byte[] line : formatting.remove().join()) {
+        out.write(line);
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private List<byte[]> lines(List<Column> columns, Page page) {
+    CopyWriter writer = format.writer(columns);
+    return IntStream.range(0, page.getPositionCount()).mapToObj(row -> writer.line(page, row)).toList();
+  }
+}

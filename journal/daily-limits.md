@@ -1,0 +1,21 @@
+# Daily spending limits
+
+A user's limit must hold over statements that run side by side, on different coordinators. A statement's own budget is
+fixed when it starts, so the obvious way, giving each the remainder of the day, lets n statements spend it n times.
+
+| option | why not, or what it costs |
+|---|---|
+| Cancel a user's statements once their total has passed the limit | Written first. It acts after the money is spent, and dropped before it was ever run |
+| Share the remainder among one coordinator's statements, and hear of the others' every 5 s (73f6ec6) | Exact on one coordinator. With two, each could spend the whole remainder; at 15,000 requests/s, 5 s is 75,000 calls |
+| Let one statement of a limited user run at a time | Not built: an overnight job or an idle cursor would lock its user out |
+| Reserve in the catalog (chosen) | Two catalog commits for each model statement of a limited user, and one for each top-up |
+
+A coordinator reserves half of what is left, or its statements' estimated cost if that is more, and tops up when it runs
+low. The estimate matters because a statement that runs out of room fails and does not wait: with half alone, a fast
+statement that needs 70% of the limit could outrun the top-up. The price is that a statement elsewhere can be refused
+while another coordinator holds money that it will not spend.
+
+`SessionsTest` runs three statements of one user on two coordinators, and checks the gateway's bill against the limit.
+
+Each coordinator writes totals under its own process id, and never increments. A commit whose outcome is unknown can then
+be repeated without counting twice.

@@ -1,0 +1,40 @@
+# Sessions and transactions
+
+## Read committed, not snapshot, by default
+
+The plan was snapshot isolation, which an immutable catalog gives for nothing. But psycopg opens a transaction before
+its first statement and keeps it open. Under snapshot isolation such a client would not see a write that was acknowledged
+before its read began, nor the table of a job that it had just waited for. So each statement moves its transaction onto
+the newest catalog by running the staged steps again, the same way that a commit does. `REPEATABLE READ` skips the move.
+`SERIALIZABLE` is refused, since nothing tracks reads.
+
+## Blocking sockets on virtual threads
+
+The protocol server uses no event loop. Each connection has one virtual thread that runs its statements and blocks on
+writes, which is all the back-pressure there is, and one that only reads. The reader is how a vanished client is noticed
+during a statement. It sets a flag that the commit checks just before it writes its catalog entry.
+
+The first version had a flaw, found by reading and not by a test: COPY's input is read by a thread of the scheduler,
+which could still be waiting on the connection after the statement had failed, and would have taken the client's next
+query. Closing the stream now withdraws that read.
+
+Prepared statements and portals live in the session and not in the protocol server, because psycopg declares a cursor in
+SQL and then describes it through the protocol.
+
+## Batches of INSERT
+
+Drivers send `executemany` and JDBC batches as one statement for each row. Each wrote a Parquet file and an Iceberg
+snapshot: 1,000 rows took 17.9 s (86c8417, `./lanternfish bench clients`, on a heavily loaded machine) and left 1,000
+files for every later scan. Now a transaction holds the rows of consecutive `INSERT ... VALUES` and writes them when
+anything else needs the table, at 16 MB, or at the commit. Each statement is still evaluated at once, so its errors are
+its own. The same batch through psycopg then took 1.1 to 1.6 s on that machine, and left one file. What remains is
+planning and scheduling each statement, with no single hot spot in the profile.
+
+## The catalogs
+
+`pg_catalog` is made of tables that the ordinary planner reads, and functions such as `format_type` are SQL expressions
+that the binder inlines. The hardest client was asyncpg. The assumption was that it knows `float4[]`, the type of an
+embedding; it looks that type up with two nested recursive queries, so the binder had to learn `WITH RECURSIVE`.
+
+Running the same psql scripts on PostgreSQL found one wrong answer: `SET TIME ZONE -3` counted west where PostgreSQL
+counts east.
