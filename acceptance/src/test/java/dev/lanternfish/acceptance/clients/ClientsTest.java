@@ -1,16 +1,15 @@
 package dev.lanternfish.acceptance.clients;
-import java.io.StringReader;
-import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -18,15 +17,16 @@ import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
-import org.postgresql.PGConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** The clients that analysts use, each run for real. */
 @Timeout(180)
@@ -131,13 +131,15 @@ class ClientsTest {
       var copies = sql.connection().unwrap(PGConnection.class).getCopyAPI();
       String rows = "\\N\n" + "1\n".repeat(1_000_000);
       for (int run = 0; run < 5; run++) {
-        assertThatThrownBy(() -> copies.copyIn("COPY strict FROM STDIN", new StringReader(rows))).hasFieldOrPropertyWithValue("SQLState", "23502");
+        assertThatThrownBy(() -> copies.copyIn("COPY strict FROM STDIN", new StringReader(rows)))
+            .hasFieldOrPropertyWithValue("SQLState", "23502");
         assertThat(sql.number("SELECT count(*) FROM strict")).isZero();
       }
     }
   }
 
-  @Test void jdbcReadsMetadata() throws Exception {
+  @Test
+  void jdbcReadsMetadata() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE TABLE described (id bigint NOT NULL, price numeric(8, 2), at timestamptz)");
       sql.run("COMMENT ON TABLE described IS 'A remark'");

@@ -1,9 +1,4 @@
 package dev.lanternfish.acceptance.coordinator;
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.util.stream.Stream;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
@@ -17,9 +12,14 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.Traffic;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -253,7 +253,8 @@ class SessionsTest {
     first.run("CREATE TABLE elsewhere AS SELECT 7 AS id");
     Path folder;
     try (Stream<Path> tables = Files.list(cluster.dir().resolve("store/tables"))) {
-      folder = tables.max(Comparator.comparingLong(path -> path.toFile().lastModified())).orElseThrow();
+      folder =
+          tables.max(Comparator.comparingLong(path -> path.toFile().lastModified())).orElseThrow();
     }
     first.run("CREATE TABLE lake () WITH (external_location = " + Sql.literal(folder) + ")");
     first.run("INSERT INTO elsewhere VALUES (8)");
@@ -261,7 +262,8 @@ class SessionsTest {
     try (Sql cy = logIn("cy", 1)) {
       assertThat(cy.number("SELECT sum(id) FROM lake")).isEqualTo(15);
     }
-    assertThatThrownBy(() -> first.run("INSERT INTO lake VALUES (9)")).isInstanceOf(SQLException.class);
+    assertThatThrownBy(() -> first.run("INSERT INTO lake VALUES (9)"))
+        .isInstanceOf(SQLException.class);
     first.run("DROP TABLE lake");
     assertThat(first.number("SELECT count(*) FROM elsewhere")).isEqualTo(2);
   }

@@ -40,7 +40,8 @@ public record RelationEntry(
    * @param columnNames as written in CREATE VIEW
    * @param columns as they were when it was made
    */
-  public record View(String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
+  public record View(
+      String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
       implements Body {}
 
   /**

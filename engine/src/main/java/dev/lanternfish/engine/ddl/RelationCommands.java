@@ -92,7 +92,9 @@ public final class RelationCommands {
         (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(create.query(), List.of());
     var view =
         new RelationEntry.View(
-            create.query().sql(), create.columnNames(), renamed(bound.columns(), create.columnNames()),
+            create.query().sql(),
+            create.columnNames(),
+            renamed(bound.columns(), create.columnNames()),
             catalog.dependencies());
     List<RelationEntry> used =
         view.dependencies().stream()

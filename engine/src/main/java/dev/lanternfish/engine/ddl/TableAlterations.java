@@ -97,7 +97,8 @@ public final class TableAlterations {
   private static RelationEntry.View follow(
       RelationEntry.View view, QualifiedName from, QualifiedName to) {
     return new RelationEntry.View(
-        view.sql(), view.columnNames(),
+        view.sql(),
+        view.columnNames(),
         view.columns(),
         view.dependencies().stream()
             .map(

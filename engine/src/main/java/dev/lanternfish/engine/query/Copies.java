@@ -17,7 +17,6 @@ import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.copy.CopyFormat;
-import dev.lanternfish.tables.copy.CopyWriter;
 import io.trino.spi.Page;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -103,7 +102,6 @@ public final class Copies {
     scope.principal().requireAdministrator("read server-side files");
     return new BufferedInputStream(scope.services().storage().readFile(path));
   }
-
 
   private static RowStream rows(PageSource reader) {
     return () -> {

@@ -1,17 +1,18 @@
 package dev.lanternfish.engine.query;
-import java.util.ArrayDeque;
+
 import dev.lanternfish.core.type.Column;
-import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.CopyWriter;
+import io.trino.spi.Page;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.io.OutputStream;
-import io.trino.spi.Page;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Writes the lines of COPY TO. Pages are formatted side by side, and written in their order. */
 final class CopyLines {
@@ -34,7 +35,8 @@ final class CopyLines {
     while (pages.hasNext() || !formatting.isEmpty()) {
       while (formatting.size() < PAGES_AHEAD && pages.hasNext()) {
         Page page = pages.next();
-        formatting.add(CompletableFuture.supplyAsync(() -> lines(columns, page), Thread.ofVirtual()::start));
+        formatting.add(
+            CompletableFuture.supplyAsync(() -> lines(columns, page), Thread.ofVirtual()::start));
       }
       for (byte[] line : formatting.remove().join()) {
         out.write(line);
@@ -46,6 +48,8 @@ final class CopyLines {
 
   private List<byte[]> lines(List<Column> columns, Page page) {
     CopyWriter writer = format.writer(columns);
-    return IntStream.range(0, page.getPositionCount()).mapToObj(row -> writer.line(page, row)).toList();
+    return IntStream.range(0, page.getPositionCount())
+        .mapToObj(row -> writer.line(page, row))
+        .toList();
   }
 }

@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.query;
-import dev.lanternfish.cluster.protocol.View;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -112,8 +111,7 @@ public final class StatementCatalog implements CatalogView {
       case RelationEntry.External external ->
           readOnly(name, pinnedFiles("iceberg", external.location(), Map.of()));
       case RelationEntry.View definition ->
-          new Relation.View(
-              name, definition.columnNames(), definition.sql());
+          new Relation.View(name, definition.columnNames(), definition.sql());
     };
   }
 

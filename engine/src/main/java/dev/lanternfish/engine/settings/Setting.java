@@ -110,8 +110,8 @@ public enum Setting {
     try {
       return requireChangeable().apply(value);
     } catch (UnsupportedOperationException e) {
- throw SqlException.unsupported("setting " + sqlName + " to " + e.getMessage());
- } catch (IllegalArgumentException | DateTimeException e) {
+      throw SqlException.unsupported("setting " + sqlName + " to " + e.getMessage());
+    } catch (IllegalArgumentException | DateTimeException e) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "invalid value for parameter \"%s\": \"%s\" (%s)"

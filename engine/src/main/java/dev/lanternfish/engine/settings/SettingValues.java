@@ -26,7 +26,8 @@ final class SettingValues {
     return value -> {
       String folded = value.toLowerCase(Locale.ROOT);
       if (!List.of(supported).contains(folded)) {
-        throw new UnsupportedOperationException("a value other than " + String.join(" or ", supported));
+        throw new UnsupportedOperationException(
+            "a value other than " + String.join(" or ", supported));
       }
       return folded;
     };

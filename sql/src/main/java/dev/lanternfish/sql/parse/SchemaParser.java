@@ -87,7 +87,8 @@ final class SchemaParser {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.qualifiedName();
     if (tokens.at("(") && !tokens.peek(2).is(",") && !tokens.peek(2).is(")")) {
-      List<ColumnDefinition> definitions = tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::definition);
+      List<ColumnDefinition> definitions =
+          tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::definition);
       StatementLimits.check(definitions.size(), StatementLimits.MAX_COLUMNS, "columns");
       return new SchemaStatement.CreateTable(
           name, temporary, ifNotExists, definitions, tableOptions());
