@@ -50,7 +50,7 @@ public final class PageProcessor {
     }
     Rows rows = new Rows(page::getBlock, page.getPositionCount());
     for (Node conjunct : conjuncts) {
-      Selection kept = Selection.whereTrue(conjunct.evaluate(rows));
+      Selection kept = conjunct.filter(rows);
       if (kept.size() == 0) {
         return empty;
       }

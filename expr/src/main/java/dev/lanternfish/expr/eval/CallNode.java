@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.expr.library.Comparison;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
@@ -20,13 +21,21 @@ record CallNode(
     Kernel kernel, boolean strict, List<Node> arguments, SqlType type, StatementContext context)
     implements Node {
   @Override
-  public Vector evaluate(Rows rows) {
-    int size = rows.size();
-    List<Vector> values = new ArrayList<>(arguments.size());
+  public Vector evaluate(Rows rows) { return apply(evaluateArguments(rows), rows.size()); }
+
+@Override public Selection filter(Rows rows) {
+ List<Vector> values = evaluateArguments(rows);
+ Selection direct = kernel instanceof Comparison comparison ? comparison.select(values.getFirst(), values.getLast()) : null;
+ return direct != null ? direct : Selection.whereTrue(apply(values, rows.size()));
+}
+
+private List<Vector> evaluateArguments(Rows rows) { List<Vector> values = new ArrayList<>(arguments.size());
     for (Node argument : arguments) {
       values.add(argument.evaluate(rows));
     }
-    boolean[] nulls = strict ? Predicates.anyNull(values, size) : null;
+    return values; }
+
+private Vector apply(List<Vector> values, int size) { boolean[] nulls = strict ? Predicates.anyNull(values, size) : null;
     if (nulls == null) {
       return call(values, size);
     }

@@ -17,7 +17,7 @@ record CaseNode(SqlType type, List<Node> operands) implements Node {
     Selection open = Selection.all(rows.size());
     for (int i = 0; i + 1 < operands.size() && open.size() > 0; i += 2) {
       Rows undecided = rows.narrow(open);
-      Selection matched = Selection.whereTrue(operands.get(i).evaluate(undecided));
+      Selection matched = operands.get(i).filter(undecided);
       if (matched.size() > 0) {
         result.add(open.narrow(matched), operands.get(i + 1).evaluate(undecided.narrow(matched)));
         open = open.narrow(matched.complement(open.size()));

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.expr.vector.Selection;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -46,8 +47,9 @@ public final class Compiler {
 
     @Override
     public Vector evaluate(Rows rows) {
-      return remembered ? rows.once(node) : node.evaluate(rows);
-    }
+      return remembered ? rows.once(node) : node.evaluate(rows); }
+
+@Override public Selection filter(Rows rows) { return remembered ? Node.super.filter(rows) : node.filter(rows); }
   }
 
   public Compiler(StatementContext context) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.ObjectVector;
@@ -28,11 +29,21 @@ final class DictionaryNode implements Node {
     this.byEntry = byEntry;
   }
 
-  @Override
-  public Vector evaluate(Rows rows) {
-    Block block = rows.column(column);
-    if (block instanceof ValueBlock) {
-      return byRow.evaluate(rows);
+@Override public Vector evaluate(Rows rows) {
+ Block block = rows.column(column);
+ Vector known = entriesFor(block);
+ return known == null ? byRow.evaluate(rows) : known.select(Blocks.valuePositions(block), rows.size());
+}
+
+@Override public Selection filter(Rows rows) {
+ Block block = rows.column(column);
+ Vector known = entriesFor(block);
+ return known == null ? byRow.filter(rows) : Selection.whereTrue(known, Blocks.valuePositions(block), rows.size());
+}
+
+/** The result for each entry of the block's dictionary, or null if the rows must be computed. */
+private @Nullable Vector entriesFor(Block block) {
+    if (block instanceof ValueBlock) { return null;
     }
     ValueBlock values = block.getUnderlyingValueBlock();
     if (values != dictionary) {
@@ -41,7 +52,7 @@ final class DictionaryNode implements Node {
       entries = null;
       failed = false;
     }
-    rowsSeen += rows.size();
+    rowsSeen += block.getPositionCount();
     if (entries == null && !failed && rowsSeen >= 2L * values.getPositionCount()) {
       try {
         Vector computed = byEntry.get().evaluate(new Rows(_ -> values, values.getPositionCount()));
@@ -54,8 +65,6 @@ final class DictionaryNode implements Node {
         failed = true;
       }
     }
-    return entries == null
-        ? byRow.evaluate(rows)
-        : entries.select(Blocks.valuePositions(block), rows.size());
-  }
+    return entries;
+}
 }

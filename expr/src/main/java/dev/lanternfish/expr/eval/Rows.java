@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import io.trino.spi.block.Block;
@@ -34,7 +35,7 @@ public final class Rows {
 
   Block column(int index) {
     Block block = columns.apply(index);
-    return selection == null ? block : block.getPositions(selection.rows(), 0, size);
+    return selection == null ? block : Blocks.select(block, selection.rows(), size);
   }
 
   Rows narrow(Selection inner) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -119,14 +121,29 @@ public enum Comparison implements Kernel {
     return batch.result(result);
   }
 
-  private long outcome(int order) {
+  /** The rows that pass, in one pass, for the commonest filter: integers or times against a constant. Else null. */
+public @Nullable Selection select(Vector left, Vector right) {
+ if (!(right instanceof ConstantVector && right.get(0) instanceof Long constant) || left.nulls() != null) { return null; }
+ long[] values = left.longs();
+ long bound = constant;
+ int[] rows = new int[left.size()];
+ int count = 0;
+ for (int row = 0; row < rows.length; row++) { rows[count] = row; count += outcome(values[row], bound); }
+ return new Selection(rows, count);
+}
+
+private int outcome(long left, long right) { // The sign of the difference, corrected for overflow, since a compiled comparison may branch.
+long difference = left - right;
+long less = (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
+return (outcomes >> (1 + (less | ((difference | -difference) >>> 63)))) & 1; }
+
+private long outcome(int order) {
     return (outcomes >> (Integer.signum(order) + 1)) & 1;
   }
 
   private void compareLongs(long[] left, long[] right, long[] result) {
     for (int row = 0; row < result.length; row++) {
-      result[row] =
-          (outcomes >> ((left[row] >= right[row] ? 1 : 0) + (left[row] > right[row] ? 1 : 0))) & 1;
+      result[row] = outcome(left[row], right[row]);
     }
   }
 

@@ -132,13 +132,8 @@ final class Extraction {
     if (ofDate == null) {
       throw Truncation.unsupported(name, type);
     }
-    return new Field(
-        value ->
-            ofDate.applyAsLong(
-                kind == Kind.DATE
-                    ? LocalDate.ofEpochDay(value)
-                    : Times.date(Times.toLocal(value, zone))),
-        0);
+    LongUnaryOperator ofDay = Loops.onceForRuns(day -> ofDate.applyAsLong(LocalDate.ofEpochDay(day)));
+return new Field(kind == Kind.DATE ? ofDay : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))), 0);
   }
 
   private static Field clockField(String name) {

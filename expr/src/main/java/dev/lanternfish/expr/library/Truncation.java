@@ -70,9 +70,8 @@ final class Truncation {
     if (micros > 0) {
       return instant -> instant - Math.floorMod(Times.toLocal(instant, zone), micros);
     }
-    return instant ->
-        Times.toInstant(
-            Times.startOfDay(firstDay(Times.day(Times.toLocal(instant, zone)), unit)), zone);
+    LongUnaryOperator ofDay = Loops.onceForRuns(day -> Times.toInstant(Times.startOfDay(firstDay(day, unit)), zone));
+return instant -> ofDay.applyAsLong(Times.day(Times.toLocal(instant, zone)));
   }
 
   private static long firstDay(long day, CalendarUnit unit) {

@@ -53,7 +53,7 @@ final class BlockVector extends Vector {
 
   @Override
   public Vector select(int[] rows, int count) {
-    return new BlockVector(type(), block.getPositions(rows, 0, count));
+    return new BlockVector(type(), Blocks.select(block, rows, count));
   }
 
   @Override

@@ -1,5 +1,10 @@
 package dev.lanternfish.operators.accumulator;
 
+import io.trino.spi.block.Block;
+import java.util.stream.IntStream;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +27,13 @@ public interface Accumulator {
     return result(group);
   }
 
-  /** Adds partial results. */
+  default Block results(SqlType type, int from, int to) { return Values.block(type, IntStream.range(from, to).mapToObj(this::result).toList()); }
+
+default Block states(SqlType type, int from, int to) {
+ return type.kind() == Kind.BYTEA ? Values.block(type, IntStream.range(from, to).mapToObj(this::state).toList()) : results(type, from, to);
+}
+
+/** Adds partial results. */
   default void merge(int[] groups, Vector states) {
     add(groups, List.of(states), 0, states.size());
   }

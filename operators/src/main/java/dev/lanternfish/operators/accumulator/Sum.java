@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * sum.
  */
 abstract class Sum implements Accumulator {
-  private final boolean average;
+  final boolean average;
   long[] counts = {};
 
   Sum(boolean average) {

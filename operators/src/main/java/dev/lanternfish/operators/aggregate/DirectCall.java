@@ -49,12 +49,7 @@ final class DirectCall implements GroupedCall {
 
   @Override
   public Block results(int from, int to) {
-    boolean partial = step == Aggregate.Step.PARTIAL;
-    return Values.block(
-        partial ? call.stateType() : call.type(),
-        IntStream.range(from, to)
-            .mapToObj(partial ? accumulator::state : accumulator::result)
-            .toList());
+    return step == Aggregate.Step.PARTIAL ? accumulator.states(call.stateType(), from, to) : accumulator.results(call.type(), from, to);
   }
 
   @Override

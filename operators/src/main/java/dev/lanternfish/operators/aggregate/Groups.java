@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.aggregate;
 
+import dev.lanternfish.expr.vector.Blocks;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
@@ -61,7 +62,7 @@ final class Groups {
 
   Iterator<Page> add(Page page) {
     if (node.keys().isEmpty()) {
-      return accumulate(page, new int[page.getPositionCount()]);
+      return accumulate(page, new int[page.getPositionCount()], 1);
     }
     Page pageKeys = Pages.columns(page, node.keys());
     int known = table.size();
@@ -75,7 +76,7 @@ final class Groups {
     if (firstRows.length > 0) {
       keys.add(Pages.select(pageKeys, new Selection(firstRows, firstRows.length)));
     }
-    return accumulate(page, groups);
+    return accumulate(page, groups, count());
   }
 
   /** Adds the rows whose group is here already, and hands on the others. */
@@ -87,20 +88,26 @@ final class Groups {
     others.accept(Pages.select(page, known.complement(groups.length)));
     return rows.length == 0
         ? Pages.none()
-        : accumulate(Pages.select(page, known), known.of(groups));
+        : accumulate(Pages.select(page, known), known.of(groups), count());
   }
 
-  private Iterator<Page> accumulate(Page page, int[] groups) {
+  /** The output for a page in which each row is a group of its own. */
+Iterator<Page> eachAlone(Page page) {
+ int rows = page.getPositionCount();
+ return Pages.then(accumulate(page, Blocks.sequence(rows), rows), () -> output(Pages.columns(page, node.keys()), 0, rows));
+}
+
+private Iterator<Page> accumulate(Page page, int[] groups, int groupCount) {
     List<Vector> columns = Pages.vectors(page, inputTypes);
     List<Iterator<Page>> work = new ArrayList<>();
     for (int i = 0; i < calls.size(); i++) {
       Integer filter = node.step() == Aggregate.Step.FINAL ? null : node.calls().get(i).filter();
       if (filter == null) {
-        work.add(calls.get(i).add(columns, groups, count()));
+        work.add(calls.get(i).add(columns, groups, groupCount));
       } else {
         Selection kept = Selection.whereTrue(columns.get(filter));
         if (kept.size() > 0) {
-          work.add(calls.get(i).add(Lists.transform(columns, kept::of), kept.of(groups), count()));
+          work.add(calls.get(i).add(Lists.transform(columns, kept::of), kept.of(groups), groupCount));
         }
       }
     }
@@ -112,18 +119,10 @@ final class Groups {
     Page allKeys = keys.take();
     long bytes =
         allKeys.getSizeInBytes() + calls.stream().mapToLong(GroupedCall::resultBytes).sum();
-    return Pages.inRanges(
-        count,
-        Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count),
-        (from, to) ->
-            Pages.then(
-                Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)),
-                () -> {
-                  Page results =
-                      new Page(
-                          to - from,
-                          calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new));
-                  return Pages.of(Pages.sideBySide(Pages.copyRange(allKeys, from, to), results));
-                }));
-  }
+    return Pages.inRanges(count, Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count), (from, to) -> output(Pages.copyRange(allKeys, from, to), from, to));
+}
+
+private Iterator<Page> output(Page rangeKeys, int from, int to) {
+ return Pages.then(Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)), () -> Pages.of(Pages.sideBySide(rangeKeys, new Page(to - from, calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new)))));
+}
 }

@@ -174,11 +174,8 @@ final class SortedCall implements GroupedCall {
 
   @Override
   public Block results(int from, int to) {
-    Block results =
-        Values.block(
-            call.type(),
-            IntStream.range(0, to - from).mapToObj(requireNonNull(accumulator)::result).toList());
-    accumulator = null;
+    Block results = requireNonNull(accumulator).results(call.type(), 0, to - from);
+accumulator = null;
     resultMemory.forceResize(0);
     return results;
   }

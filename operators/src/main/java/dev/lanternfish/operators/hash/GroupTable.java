@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.hash;
 
+import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.core.type.SqlType;
 import io.trino.spi.Page;
 import java.util.Arrays;
@@ -21,12 +22,12 @@ public final class GroupTable implements KeyIndex {
 
   /** Each row's group, which is new if its key is. */
   public int[] add(Page keys) {
-    return table.lookUp(encode(keys, true), keys.getPositionCount(), true);
+    return lookUp(keys, true);
   }
 
   @Override
   public int[] find(Page keys) {
-    return table.lookUp(encode(keys, false), keys.getPositionCount(), false);
+    return lookUp(keys, false);
   }
 
   @Override
@@ -38,9 +39,14 @@ public final class GroupTable implements KeyIndex {
     return table.bytes() + encoders.stream().mapToLong(KeyEncoder::bytes).sum();
   }
 
-  private long[][] encode(Page keys, boolean adding) {
+  private int[] lookUp(Page keys, boolean adding) {
+ Combinations few = Combinations.of(keys);
+ return few == null ? lookUpEach(keys, adding) : few.spread(lookUpEach(Pages.select(keys, few.firstRows()), adding));
+}
+
+private int[] lookUpEach(Page keys, boolean adding) {
     long[][] words = new long[encoders.size()][];
     Arrays.setAll(words, column -> encoders.get(column).encode(keys.getBlock(column), adding));
-    return words;
+    return table.lookUp(words, keys.getPositionCount(), adding);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.hash;
 
+import dev.lanternfish.expr.vector.DecimalVector;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
@@ -52,7 +53,9 @@ final class KeyEncoder {
     }
     Vector values = Canonical.of(Vector.of(type, block));
     boolean[] nulls = values.nulls();
-    if (values.type().layout() != Layout.BYTES) {
+    long[] packedDecimals = values instanceof DecimalVector decimals ? packAll(decimals) : null;
+if (packedDecimals != null) { return packedDecimals; }
+if (values.type().layout() != Layout.BYTES) {
       return encodeLongs(values.longs(), nulls, size, adding);
     }
     ByteRanges bytes = values.bytes();
@@ -109,8 +112,17 @@ final class KeyEncoder {
     if (length != Numerics.COMPACT_BYTES) {
       return -1;
     }
-    long scale = data.getShort(start);
-    long unscaled = data.getLong(start + Short.BYTES);
+    return pack(data.getLong(start + Short.BYTES), data.getShort(start)); }
+
+/** Null if a value is NULL or does not fit. */
+private static long @Nullable [] packAll(DecimalVector decimals) {
+ long[] words = new long[decimals.size()];
+ long all = 0;
+ for (int row = 0; row < words.length; row++) { words[row] = pack(decimals.unscaled()[row], decimals.scales()[row]); all |= words[row]; }
+ return all < 0 || decimals.nulls() != null ? null : words;
+}
+
+private static long pack(long unscaled, long scale) {
     return scale > Byte.MAX_VALUE || unscaled << Byte.SIZE >> Byte.SIZE != unscaled
         ? -1
         : scale << PACKED_BITS | (unscaled & PACKED_MASK);

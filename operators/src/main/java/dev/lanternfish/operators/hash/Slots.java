@@ -1,5 +1,7 @@
 package dev.lanternfish.operators.hash;
 
+import com.google.common.base.Preconditions;
+
 /**
  * Open addressing with linear probing. A slot holds a 32-bit tag and an entry's number; the keys
  * lie elsewhere.
@@ -7,7 +9,9 @@ package dev.lanternfish.operators.hash;
 final class Slots {
   private static final int FIRST_BITS = 6;
 
-  private long[] slots = new long[1 << FIRST_BITS];
+  private static final int CACHED_SLOTS = 1 << 16;
+
+private long[] slots = new long[1 << FIRST_BITS];
   private int shift = Long.SIZE - FIRST_BITS;
   private int size;
 
@@ -27,7 +31,16 @@ final class Slots {
     return (index + 1) & (slots.length - 1);
   }
 
-  /** Zero if the slot is free. */
+  /** Reads the tags' first slots in a loop with no branch, so that their cache misses overlap. */
+void prefetch(int[] tags, int from, int to) {
+  if (slots.length < CACHED_SLOTS) { return; }
+  long seen = 0;
+  for (int row = from; row < to; row++) { seen |= slots[first(tags[row])]; }
+  // A use that the compiler cannot drop. No slot holds the number -1.
+  Preconditions.checkState((int) seen != -1);
+}
+
+/** Zero if the slot is free. */
   long get(int index) {
     return slots[index];
   }

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Numbers keys that are a fixed count of longs. */
 final class WordTable {
-  private final int width;
+  private static final int STRIDE = 256;
+
+private final int width;
   private final Slots slots = new Slots();
   private long[] keys = {};
 
@@ -27,17 +29,23 @@ final class WordTable {
   int[] lookUp(long[][] columns, int rows, boolean adding) {
     int[] tags = tags(columns, rows);
     int[] groups = new int[rows];
-    for (int row = 0; row < rows; row++) {
-      int tag = tags[row];
+for (int from = 0; from < rows; from += STRIDE) {
+  int to = Math.min(rows, from + STRIDE);
+  slots.prefetch(tags, from, to);
+  lookUp(columns, tags, groups, from, to, adding);
+}
+return groups;
+}
+
+private void lookUp(long[][] columns, int[] tags, int[] groups, int from, int to, boolean adding) {
+for (int row = from; row < to; row++) { int tag = tags[row];
       int index = slots.first(tag);
       long slot = slots.get(index);
       while (slot != 0 && !(Slots.tag(slot) == tag && matches(Slots.entry(slot), columns, row))) {
         index = slots.next(index);
         slot = slots.get(index);
       }
-      groups[row] = slot == 0 && adding ? add(index, tag, columns, row) : Slots.entry(slot);
-    }
-    return groups;
+      groups[row] = slot == 0 && adding ? add(index, tag, columns, row) : Slots.entry(slot); }
   }
 
   private static int[] tags(long[][] columns, int rows) {

@@ -76,7 +76,7 @@ final class Matches extends AbstractIterator<Page> {
       return Pages.PAUSE;
     }
     return Pages.sideBySide(
-        isEachRowOnce(leftRows, count) ? left : left.getPositions(leftRows, 0, count),
+        isEachRowOnce(leftRows, count) ? left : Pages.select(left, leftRows, count),
         table.select(rightRows, count));
   }
 
@@ -139,7 +139,7 @@ final class Matches extends AbstractIterator<Page> {
             new Rows(
                 column ->
                     column < width
-                        ? left.getBlock(column).getPositions(leftRows, 0, count)
+                        ? Blocks.select(left.getBlock(column), leftRows, count)
                         : table.column(column - width, rightRows, count),
                 count));
     long[] values = verdicts.longs();
