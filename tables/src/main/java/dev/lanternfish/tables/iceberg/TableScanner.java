@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
@@ -48,9 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans of Iceberg tables, ours or another engine's. Planning reads manifests and no data file. */
 public final class TableScanner implements Scanner {
-  /** The size of a split where the manifest does not say where row groups start. */
-  private static final long BLIND_SPLIT_BYTES = 32 << 20;
-
   private final MetadataFiles metadata;
   private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
@@ -90,7 +86,16 @@ public final class TableScanner implements Scanner {
   @Override
   public List<Split> splits(Scan scan) {
     List<Split> splits = new ArrayList<>();
-    for (FileScanTask task : plan(scan)) {
+    List<FileScanTask> tasks = plan(scan);
+    TableSchema schema = TableSchema.of(table(scan));
+    SplitRanges ranges =
+        new SplitRanges(
+            tasks.stream().map(FileScanTask::file).toList(),
+            scan.columns().stream()
+                .filter(column -> column != Scan.FILE_PATH)
+                .map(column -> schema.field(column).fieldId())
+                .toList());
+    for (FileScanTask task : tasks) {
       ScanSource.File file = file(task.file());
       List<Split.DeleteFile> deletes =
           task.deletes().stream()
@@ -104,7 +109,7 @@ public final class TableScanner implements Scanner {
               .toList();
       // The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
-      for (long end : splitEnds(task.file())) {
+      for (long end : ranges.ends(task.file())) {
         long rows =
             Math.max(
                 1, Math.round((double) task.file().recordCount() * (end - start) / file.bytes()));
@@ -113,15 +118,6 @@ public final class TableScanner implements Scanner {
       }
     }
     return splits;
-  }
-
-  private static long[] splitEnds(DataFile file) {
-    long size = file.fileSizeInBytes();
-    LongStream starts =
-        file.splitOffsets() == null
-            ? LongStream.iterate(0, start -> start < size, start -> start + BLIND_SPLIT_BYTES)
-            : file.splitOffsets().stream().mapToLong(Long::longValue).sorted();
-    return LongStream.concat(starts.skip(1), LongStream.of(size)).toArray();
   }
 
   @Override

@@ -42,7 +42,10 @@ public record Location(ObjectStore store, String key) {
     if (exact.isPresent()) {
       return List.of(file(exact.get()));
     }
-    String glob = key.contains("*") || key.contains("?") ? key : key.replaceFirst("/*$", "/**");
+    String glob =
+        key.contains("*") || key.contains("?")
+            ? key
+            : key.isEmpty() ? "**" : key.replaceFirst("/*$", "/**");
     String prefix = glob.replaceFirst("[*?].*", "");
     int folderEnd = prefix.lastIndexOf('/');
     Pattern pattern = regex(glob);

@@ -2,9 +2,11 @@ package dev.lanternfish.tables.parquet;
 
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
-import dev.lanternfish.core.type.Numerics;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.DecimalVector;
+import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
 import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Bitmap;
 import io.trino.spi.block.Block;
@@ -12,8 +14,8 @@ import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.ColumnarArray;
 import io.trino.spi.block.IntArrayBlock;
 import io.trino.spi.block.LongArrayBlock;
-import io.trino.spi.block.VariableWidthBlock;
 import io.trino.spi.type.Type;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -77,30 +79,24 @@ interface BlockConversion {
   /** Days as ints to longs. */
   static Block widenDates(Block block) {
     IntArrayBlock days = (IntArrayBlock) block.getUnderlyingValueBlock();
+    int[] raw = days.getRawValues();
+    int offset = days.getRawValuesOffset();
+    int[] ids = block == days ? null : Blocks.valuePositions(block);
     long[] values = new long[block.getPositionCount()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = days.getInt(block.getUnderlyingValuePosition(i));
+      values[i] = raw[offset + (ids == null ? i : ids[i])];
     }
     return new LongArrayBlock(values.length, validity(block), values);
   }
 
   /** Unscaled longs to numerics, without a BigDecimal for each. */
   static Block toNumerics(Block block, int scale) {
-    LongArrayBlock unscaled = (LongArrayBlock) block.getUnderlyingValueBlock();
-    int count = block.getPositionCount();
-    Slice bytes = Slices.allocate(count * Numerics.COMPACT_BYTES);
-    int[] offsets = new int[count + 1];
-    boolean nullable = block.mayHaveNull();
-    int end = 0;
-    for (int i = 0; i < count; i++) {
-      if (!nullable || !block.isNull(i)) {
-        bytes.setShort(end, scale);
-        bytes.setLong(end + Short.BYTES, unscaled.getLong(block.getUnderlyingValuePosition(i)));
-        end += Numerics.COMPACT_BYTES;
-      }
-      offsets[i + 1] = end;
-    }
-    return new VariableWidthBlock(count, bytes, offsets, validity(block));
+    Vector unscaled = Vector.of(SqlType.BIGINT, block);
+    short[] scales = new short[unscaled.size()];
+    Arrays.fill(scales, (short) scale);
+    return new DecimalVector(
+            SqlType.NUMERIC, scales.length, unscaled.longs(), scales, unscaled.nulls())
+        .toBlock();
   }
 
   private static Optional<long[]> validity(Block block) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.expr.vector.Blocks;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.connector.SourcePage;
@@ -52,9 +53,10 @@ public final class LazyPage implements SourcePage {
   @Override
   public void selectPositions(int[] positions, int offset, int size) {
     rows.selectPositions(positions, offset, size);
+    int[] kept = offset == 0 ? positions : Arrays.copyOfRange(positions, offset, offset + size);
     for (int channel = 0; channel < blocks.length; channel++) {
       Block block = blocks[channel];
-      blocks[channel] = block == null ? null : block.getPositions(positions, offset, size);
+      blocks[channel] = block == null ? null : Blocks.select(block, kept, size);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.io.Locations;
+import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.reader.MetadataReader;
 import java.io.IOException;
@@ -35,9 +36,11 @@ public final class ParquetFiles {
   public Footer footer(ScanSource.File file) {
     Footer footer = footers.getIfPresent(file);
     if (footer == null) {
-      try (StoreDataSource source =
-          new StoreDataSource(locations, file, StoreDataSource.options().build())) {
-        footer = Footer.of(MetadataReader.readFooter(source, Optional.empty()));
+      ParquetReaderOptions options = StoreDataSource.options().build();
+      try (StoreDataSource source = new StoreDataSource(locations, file, options)) {
+        footer =
+            Footer.of(
+                MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()));
       } catch (IOException | RuntimeException e) {
         throw failure(file, e);
       }

@@ -23,6 +23,7 @@ final class StoreDataSource extends AbstractParquetDataSource {
     return ParquetReaderOptions.builder()
         .withMaxBufferSize(DataSize.of(2, DataSize.Unit.MEGABYTE))
         .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
+        .withFooterReadSize(DataSize.of(128, DataSize.Unit.KILOBYTE))
         .withUseColumnIndex(false)
         .withBloomFilter(false);
   }

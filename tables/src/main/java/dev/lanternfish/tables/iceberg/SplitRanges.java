@@ -1,0 +1,60 @@
+package dev.lanternfish.tables.iceberg;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+
+/**
+ * Cuts data files into splits. A split is one row group, unless the scan has very many and reads
+ * little of each: every split costs a round trip to the coordinator, and on most workers a read of
+ * its file's footer.
+ */
+final class SplitRanges {
+  /** The size of a split where the manifest does not say where row groups start. */
+  private static final long BLIND_SPLIT_BYTES = 32 << 20;
+
+  /** Row groups are joined only as far as leaves this many splits to share out. */
+  private static final int ENOUGH_SPLITS = 128;
+
+  private static final int MOST_ROW_GROUPS = 16;
+  private static final long MOST_READ_BYTES = 8 << 20;
+
+  private final List<Integer> readFields;
+  private final long rowGroupsPerSplit;
+
+  SplitRanges(List<DataFile> files, List<Integer> readFields) {
+    this.readFields = readFields;
+    long rowGroups = files.stream().mapToLong(file -> rowGroupEnds(file).length).sum();
+    rowGroupsPerSplit = Math.clamp(rowGroups / ENOUGH_SPLITS, 1, MOST_ROW_GROUPS);
+  }
+
+  /** Where each of the file's splits ends. The last ends with the file. */
+  long[] ends(DataFile file) {
+    long[] ends = rowGroupEnds(file);
+    long step =
+        Math.clamp(
+            MOST_READ_BYTES * ends.length / Math.max(1, readBytes(file)), 1, rowGroupsPerSplit);
+    return IntStream.range(0, ends.length)
+        .filter(i -> (i + 1) % step == 0 || i == ends.length - 1)
+        .mapToLong(i -> ends[i])
+        .toArray();
+  }
+
+  private long readBytes(DataFile file) {
+    Map<Integer, Long> sizes = file.columnSizes();
+    return sizes == null || !sizes.keySet().containsAll(readFields)
+        ? file.fileSizeInBytes()
+        : readFields.stream().map(sizes::get).mapToLong(Long::longValue).sum();
+  }
+
+  private static long[] rowGroupEnds(DataFile file) {
+    long size = file.fileSizeInBytes();
+    LongStream starts =
+        file.splitOffsets() == null
+            ? LongStream.iterate(0, start -> start < size, start -> start + BLIND_SPLIT_BYTES)
+            : file.splitOffsets().stream().mapToLong(Long::longValue).sorted();
+    return LongStream.concat(starts.skip(1), LongStream.of(size)).toArray();
+  }
+}
