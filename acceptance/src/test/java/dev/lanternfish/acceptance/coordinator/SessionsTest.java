@@ -251,13 +251,19 @@ class SessionsTest {
   @Test
   void anExternalTableIsReadInPlaceByThoseWhoAreGrantedIt() throws Exception {
     first.run("CREATE TABLE elsewhere AS SELECT 7 AS id");
-    Path folder;
-    try (Stream<Path> tables = Files.list(cluster.dir().resolve("store/tables"))) {
-      folder =
-          tables.max(Comparator.comparingLong(path -> path.toFile().lastModified())).orElseThrow();
-    }
-    first.run("CREATE TABLE lake () WITH (external_location = " + Sql.literal(folder) + ")");
     first.run("INSERT INTO elsewhere VALUES (8)");
+    Path newest;
+    try (Stream<Path> files = Files.walk(cluster.dir().resolve("store/tables"))) {
+      newest =
+          files
+              .filter(path -> path.toString().endsWith(".metadata.json"))
+              .max(
+                  Comparator.comparingLong(
+                      path ->
+                          Long.parseLong(path.getFileName().toString().replaceFirst("-.*", ""))))
+              .orElseThrow();
+    }
+    first.run("CREATE TABLE lake () WITH (external_location = " + Sql.literal(newest) + ")");
     first.run("CREATE USER cy PASSWORD 'secret'; GRANT SELECT ON lake TO cy");
     try (Sql cy = logIn("cy", 1)) {
       assertThat(cy.number("SELECT sum(id) FROM lake")).isEqualTo(15);
