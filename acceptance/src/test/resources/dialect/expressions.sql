@@ -32,6 +32,7 @@ SELECT id, id BETWEEN 2 AND 4, id NOT BETWEEN SYMMETRIC 4 AND 2, price BETWEEN 1
 SELECT id, agent IN (10, 30), agent NOT IN (10, NULL), id IN (1, 2.5, '3'), status IN ('open', 'x'), agent IN (id * 10, 40) FROM tickets
 SELECT name, team IN ('e', 'west'), team = 'e  ', team || '.', team LIKE 'e', length(team) FROM agents
 SELECT 1 IN (1, true)
+SELECT '1' IN (id, 'x'), id IN (agent, 1, 2.5, id * 2) FROM tickets WHERE false
 SELECT id, agent IS DISTINCT FROM 10, price IS NOT DISTINCT FROM 3, body IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM NULL FROM tickets
 SELECT id, body LIKE 'R%', body NOT ILIKE '%REFUND%', body LIKE '%!%%' ESCAPE '!', body SIMILAR TO '(R|l)%', body ~ '^[A-Z]', body !~* 'refund', body OPERATOR(pg_catalog.~) 'e$' FROM tickets
 SELECT id, id = ANY (ARRAY[1, 2]), id <> ALL ('{1,2}'), 'refund' = ANY (tags), body LIKE ANY (ARRAY['R%', 'l%']), status = ANY (ARRAY['open']), price > ALL (ARRAY[1, 2]), id = ANY (NULL) FROM tickets

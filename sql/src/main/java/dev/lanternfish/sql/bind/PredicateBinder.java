@@ -90,29 +90,36 @@ final class PredicateBinder {
     return Terms.and(List.of(compare(">=", operand, low), compare("<=", again(operand), high)));
   }
 
+  /** Constants share one type and one lookup. Any other candidate is compared on its own. */
   Term inList(Expression.InList in) {
     List<Term> operand = row(in.operand());
     List<List<Term>> candidates = in.candidates().stream().map(this::row).toList();
-    List<Term> all =
-        Stream.concat(operand.stream(), candidates.stream().flatMap(List::stream)).toList();
-    boolean single = operand.size() == 1 && all.size() == candidates.size() + 1;
-    Optional<SqlType> common = single ? Casts.findCommonType(Terms.types(all)) : Optional.empty();
-    if (candidates.size() == 1 || common.isEmpty()) {
-      return Terms.or(
-          candidates.stream().map(candidate -> compare("=", again(operand), candidate)).toList());
+    Predicate<List<Term>> isConstant =
+        candidate ->
+            operand.size() == 1
+                && candidate.size() == 1
+                && Terms.inputs(candidate.getFirst()).noneMatch(scope.findings().columnsRead()::contains);
+    Optional<Term> lookup = lookup(operand.getFirst(), candidates.stream().filter(isConstant).map(List::getFirst).toList());
+    Stream<Term> others =
+        candidates.stream()
+            .filter(candidate -> lookup.isEmpty() || !isConstant.test(candidate))
+            .map(candidate -> compare("=", again(operand), candidate));
+    return Terms.or(Stream.concat(lookup.stream(), others).toList());
+  }
+
+  private Optional<Term> lookup(Term operand, List<Term> constants) {
+    Optional<SqlType> common = Casts.findCommonType(Terms.types(Terms.concat(List.of(operand), constants)));
+    if (constants.size() < 2 || common.isEmpty()) {
+      return Optional.empty();
     }
     // The list takes the common type, and then the operand and the list choose an operator.
-    Term sample = Terms.nullOf(common.get());
-    SqlType type =
-        Casts.commonType(
-                "IN", typing.resolve("=", List.of(operand.getFirst(), sample)).parameters())
-            .unbounded();
-    List<Term> operands = new ArrayList<>();
-    for (Term term : all) {
-      Term listed = operands.isEmpty() ? term : typing.argument(term, common.get());
-      operands.add(typing.cast(listed, type, CastContext.IMPLICIT));
-    }
-    return new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN);
+    Signature equality = typing.resolve("=", List.of(operand, Terms.nullOf(common.get())));
+    SqlType type = Casts.commonType("IN", equality.parameters()).unbounded();
+    List<Term> operands =
+        Stream.concat(Stream.of(operand), constants.stream().map(constant -> typing.argument(constant, common.get())))
+            .map(term -> typing.cast(term, type, CastContext.IMPLICIT))
+            .toList();
+    return Optional.of(new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN));
   }
 
   Term quantified(Expression.QuantifiedQuery test) {
