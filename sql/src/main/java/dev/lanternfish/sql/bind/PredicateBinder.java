@@ -7,14 +7,15 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.Signature;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -98,8 +99,12 @@ final class PredicateBinder {
         candidate ->
             operand.size() == 1
                 && candidate.size() == 1
-                && Terms.inputs(candidate.getFirst()).noneMatch(scope.findings().columnsRead()::contains);
-    Optional<Term> lookup = lookup(operand.getFirst(), candidates.stream().filter(isConstant).map(List::getFirst).toList());
+                && Terms.inputs(candidate.getFirst())
+                    .noneMatch(scope.findings().columnsRead()::contains);
+    Optional<Term> lookup =
+        lookup(
+            operand.getFirst(),
+            candidates.stream().filter(isConstant).map(List::getFirst).toList());
     Stream<Term> others =
         candidates.stream()
             .filter(candidate -> lookup.isEmpty() || !isConstant.test(candidate))
@@ -108,7 +113,8 @@ final class PredicateBinder {
   }
 
   private Optional<Term> lookup(Term operand, List<Term> constants) {
-    Optional<SqlType> common = Casts.findCommonType(Terms.types(Terms.concat(List.of(operand), constants)));
+    Optional<SqlType> common =
+        Casts.findCommonType(Terms.types(Terms.concat(List.of(operand), constants)));
     if (constants.size() < 2 || common.isEmpty()) {
       return Optional.empty();
     }
@@ -116,7 +122,9 @@ final class PredicateBinder {
     Signature equality = typing.resolve("=", List.of(operand, Terms.nullOf(common.get())));
     SqlType type = Casts.commonType("IN", equality.parameters()).unbounded();
     List<Term> operands =
-        Stream.concat(Stream.of(operand), constants.stream().map(constant -> typing.argument(constant, common.get())))
+        Stream.concat(
+                Stream.of(operand),
+                constants.stream().map(constant -> typing.argument(constant, common.get())))
             .map(term -> typing.cast(term, type, CastContext.IMPLICIT))
             .toList();
     return Optional.of(new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN));
