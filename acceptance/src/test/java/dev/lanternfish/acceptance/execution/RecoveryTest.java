@@ -115,6 +115,22 @@ class RecoveryTest {
   }
 
   @Test
+  void eachRowHasASampleOfItsOwnThatARedoneWriteFindsAgain() throws Exception {
+    sql.run(
+        "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill-small', temperature = 0.7)");
+    sql.run("SET model_hedging = 'off'");
+    Future<List<List<String>>> result =
+        startAndRunAWhile(
+            "CREATE TABLE jokes AS SELECT id, ai_complete('a joke', model => 'warm') FROM tickets",
+            "SELECT DISTINCT id FROM jokes");
+    Rig.eventually().until(() -> rig.calls() > ROWS * 2 / 3);
+    victim.kill();
+    assertThat(result.get(3, MINUTES)).hasSize(ROWS);
+    // The victim had read about a third of the rows so far, and owned a third of their answers.
+    assertThat(cluster.gateway().stats().answered).isBetween((long) ROWS, ROWS + ROWS / 6L);
+  }
+
+  @Test
   void aQueryWithExchangesIsReplayed() throws Exception {
     Future<List<List<String>>> result =
         startAndRunAWhile(

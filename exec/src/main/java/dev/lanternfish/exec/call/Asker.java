@@ -3,10 +3,9 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.expr.key.Hashing;
 import io.trino.spi.Page;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Copies rows out of their page and makes their calls for one step. */
@@ -22,8 +21,6 @@ final class Asker {
   private final ModelCaller caller;
   private final Route route;
   private final Inbox inbox;
-  private final SplittableRandom samples =
-      new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
 
   Asker(ModelCaller caller, Route route, Inbox inbox) {
     this.caller = caller;
@@ -68,7 +65,7 @@ final class Asker {
 
   private void send(WaitingRow row, int index, Question question, List<Object> arguments) {
     caller
-        .ask(question.site(), arguments, samples.nextLong())
+        .ask(question.site(), arguments, Hashing.mix(row.key) + question.site().id())
         .whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
   }
 

@@ -20,8 +20,8 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +58,7 @@ final class CallOperator implements Operator {
   private final AskWindow window;
   private final long trialRows;
   private final Exit exit;
+  private final long firstKey = UUID.randomUUID().getLeastSignificantBits();
 
   private @Nullable Page input;
   private int inputPosition;
@@ -145,12 +146,14 @@ final class CallOperator implements Operator {
     if (count == 0) {
       return false;
     }
-    List<WaitingRow> rows = Stream.generate(WaitingRow::new).limit(count).toList();
+    Page taken = page.getRegion(inputPosition, count);
+    List<WaitingRow> rows =
+        route.keys(taken, firstKey + startedRows).mapToObj(WaitingRow::new).toList();
     rows.forEach(exit::enter);
     startedRows += count;
     waitingRows += count;
     long before = waitingBytes;
-    moveOn(NO_STEPS, route.widen(page.getRegion(inputPosition, count)), rows);
+    moveOn(NO_STEPS, route.widen(taken), rows);
     bytesPerRow = (waitingBytes - before) / count;
     inputPosition += count;
     if (inputPosition == page.getPositionCount()) {

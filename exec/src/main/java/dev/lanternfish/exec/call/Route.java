@@ -8,12 +8,14 @@ import dev.lanternfish.plan.ModelCall;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
+import io.trino.spi.type.BigintType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A call node's steps, compiled, and what a row must carry with it to each. */
@@ -103,6 +105,14 @@ final class Route {
         done,
         carried,
         new RowCodec(wideTypes, carried));
+  }
+
+  /** The keys that {@link RowKeys} gave the input rows, or else numbers that count from this. */
+  LongStream keys(Page input, long first) {
+    IntStream rows = IntStream.range(0, input.getPositionCount());
+    return input.getChannelCount() > inputColumns
+        ? rows.mapToLong(row -> BigintType.BIGINT.getLong(input.getBlock(inputColumns), row))
+        : rows.mapToLong(row -> first + row);
   }
 
   /** Input rows as wide rows, with no answers yet. */

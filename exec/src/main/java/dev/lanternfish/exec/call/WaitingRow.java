@@ -18,6 +18,9 @@ final class WaitingRow {
     DROPPED
   }
 
+  /** Tells it from equal rows, which above temperature 0 each get their own sample. */
+  final long key;
+
   Fate fate = Fate.UNDECIDED;
   Route.@Nullable Stop stop;
 
@@ -33,6 +36,10 @@ final class WaitingRow {
   // Guarded by the inbox while a call is open.
   @Nullable Answer[] answers = NO_ANSWERS;
   int openCalls;
+
+  WaitingRow(long key) {
+    this.key = key;
+  }
 
   void decide(Fate decided) {
     fate = decided;

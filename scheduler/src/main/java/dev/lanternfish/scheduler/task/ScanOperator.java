@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.SourceOperator;
+import dev.lanternfish.exec.call.RowKeys;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.expr.PageProcessor;
@@ -32,6 +33,7 @@ final class ScanOperator implements SourceOperator {
   private final Supplier<CompletableFuture<NextSplit>> splits;
   private final Function<Split, PageSource> open;
   private final PageProcessor processor;
+  private final @Nullable RowKeys rowKeys;
   private final LongAdder scannedRows;
   private final TaskMemory taskMemory;
   private final long readerBytes;
@@ -54,7 +56,9 @@ final class ScanOperator implements SourceOperator {
       Supplier<CompletableFuture<NextSplit>> splits,
       Function<Split, PageSource> open,
       PageProcessor processor,
+      @Nullable RowKeys rowKeys,
       LongAdder scannedRows) {
+    this.rowKeys = rowKeys;
     this.splits = splits;
     this.open = open;
     this.processor = processor;
@@ -81,7 +85,8 @@ final class ScanOperator implements SourceOperator {
       return null;
     }
     scannedRows.add(page.getPositionCount());
-    return processor.process(page);
+    Page kept = processor.process(page);
+    return rowKeys == null ? kept : rowKeys.append(kept);
   }
 
   private boolean unpark() {
@@ -100,7 +105,12 @@ final class ScanOperator implements SourceOperator {
       Split split = asked.join().split();
       asked = null;
       finished = split == null;
-      reader = split == null ? null : new SplitReader(() -> open.apply(split));
+      if (split != null) {
+        reader = new SplitReader(() -> open.apply(split));
+        if (rowKeys != null) {
+          rowKeys.startPart(split.file().uri(), split.start());
+        }
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.call.RowKeys;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
@@ -56,7 +57,7 @@ final class TaskEdges implements OperatorPlanner {
     if (transform.input() instanceof Scan scan
         && !(scan.source() instanceof ScanSource.Coordinator)
         && !transform.mayInflate()) {
-      return Optional.of(scan(scan, transform, planner));
+      return Optional.of(scan(scan, transform, RowKeys.areWanted(spec.fragment(), node), planner));
     }
     return Optional.ofNullable(
         switch (node) {
@@ -76,7 +77,7 @@ final class TaskEdges implements OperatorPlanner {
         });
   }
 
-  private Pipeline scan(Scan scan, Transform transform, TaskPlanner planner) {
+  private Pipeline scan(Scan scan, Transform transform, boolean keyed, TaskPlanner planner) {
     TaskMethods.SplitRequest request =
         new TaskMethods.SplitRequest(site.assignment().id(), spec.fragment().id());
     return new Pipeline(Math.min(planner.drivers(), spec.size().scanDrivers()))
@@ -89,6 +90,7 @@ final class TaskEdges implements OperatorPlanner {
                         site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
                     split -> site.node().storage().open(scan, split),
                     transform.compile(context.statement()),
+                    keyed ? new RowKeys(spec.fragment().id()) : null,
                     scannedRows));
   }
 

@@ -1,0 +1,55 @@
+package dev.lanternfish.exec.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import io.trino.spi.Page;
+import io.trino.spi.block.LongArrayBlock;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Numbers a scan's rows by where they lie in their files, in an extra last column that only a call
+ * operator reads. A replay gives each row the same number, and so finds the sample that it paid
+ * for.
+ */
+public final class RowKeys {
+  private final int fragment;
+  private long next;
+
+  public RowKeys(int fragment) {
+    this.fragment = fragment;
+  }
+
+  /** Whether a node's rows go straight to calls above temperature 0. */
+  public static boolean areWanted(Fragment fragment, PlanNode node) {
+    return fragment
+        .root()
+        .descendants()
+        .anyMatch(
+            above ->
+                above instanceof ModelCall call
+                    && call.input() == node
+                    && call.asks().stream().anyMatch(ask -> ask.site().model().temperature() > 0));
+  }
+
+  public void startPart(String file, long offset) {
+    next =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(fragment)
+            .putLong(offset)
+            .putString(file, UTF_8)
+            .hash()
+            .asLong();
+  }
+
+  public Page append(Page page) {
+    long[] keys = new long[page.getPositionCount()];
+    Arrays.setAll(keys, _ -> next++);
+    return page.appendColumn(new LongArrayBlock(keys.length, Optional.empty(), keys));
+  }
+}
