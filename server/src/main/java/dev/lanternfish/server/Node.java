@@ -14,6 +14,7 @@ import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.ServerTls;
 import dev.lanternfish.scheduler.statement.Scheduler;
 import dev.lanternfish.scheduler.task.NodeServices;
+import dev.lanternfish.scheduler.task.Rehearsal;
 import dev.lanternfish.scheduler.task.TaskHost;
 import dev.lanternfish.server.console.Console;
 import dev.lanternfish.server.console.GatewayCounters;
@@ -89,6 +90,7 @@ public final class Node implements AutoCloseable {
                     addresses.port(),
                     config.secrets().clusterSecret())));
 
+    Thread.ofPlatform().name("rehearsal").daemon().start(Rehearsal::run);
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
     S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
     ObjectStore store = own(ObjectStores.open(config.store().location(), s3));
