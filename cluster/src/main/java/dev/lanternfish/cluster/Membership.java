@@ -20,7 +20,10 @@ public interface Membership {
   /** The gateway's deal. Empty until the keeper has seen the gateway, and while no worker is up. */
   Optional<Deal> deal(String gateway);
 
-  /** The name of the coordinator that was last heard as keeper. */
+  /**
+   * The keeper's name. Empty if it has not answered for 1.5 s, so that a keeper that wakes from a
+   * pause does not take itself for one.
+   */
   Optional<String> keeper();
 
   /** Each member's load by name, fetched from the keeper. Empty if the keeper does not answer. */

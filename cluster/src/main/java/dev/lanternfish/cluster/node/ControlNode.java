@@ -141,7 +141,7 @@ public final class ControlNode implements Cluster, Membership {
 
   @Override
   public Optional<String> keeper() {
-    return follower.search().keeper().map(Peer::name);
+    return follower.search().confirmedKeeper().map(Peer::name);
   }
 
   @Override

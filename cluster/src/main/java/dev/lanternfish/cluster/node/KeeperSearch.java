@@ -46,6 +46,7 @@ final class KeeperSearch {
   private final Keeper office;
   private final Listener listener;
   private volatile @Nullable Peer keeper;
+  private volatile long confirmedAt = NEVER;
   private long newestLedger;
   private long progressAt;
   private long heardAt = NEVER;
@@ -68,6 +69,11 @@ final class KeeperSearch {
     return Optional.ofNullable(keeper);
   }
 
+  /** The keeper, unless it may have been replaced since it last answered. Any thread may ask. */
+  Optional<Peer> confirmedKeeper() {
+    return environment.now() - confirmedAt < TAKEOVER ? keeper() : Optional.empty();
+  }
+
   /** Whether a keeper has answered lately. */
   boolean hearsKeeper() {
     return environment.now() - heardAt < TAKEOVER + 2 * HEARTBEAT;
@@ -76,6 +82,7 @@ final class KeeperSearch {
   void onRenewal(Peer from, Renewal renewal) {
     heardAt = environment.now();
     learn(from, renewal.ledger());
+    confirmedAt = renewal.askedAt();
     stuck = from.equals(keeper) && renewal.leaseNanos() < LAST_OF_HOLD;
   }
 

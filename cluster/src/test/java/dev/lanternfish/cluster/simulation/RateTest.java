@@ -11,6 +11,7 @@ import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,7 @@ class RateTest {
       }
       assertThat(run(7).size() / 7.0 / 2000).isGreaterThan(0.985);
       assertThat(world.keeper()).isNotSameAs(keeper);
+      assertThat(keeper.node().control.keeper()).isNotEqualTo(Optional.of(keeper.name));
       keeper.start();
       world.time.runFor(world.time.between(3 * SECOND, 4 * SECOND));
     }
