@@ -1,0 +1,99 @@
+# The quota: permits that cool from delivery
+
+## The problem
+
+No sliding second at the gateway may hold more than the quota, through crashes, pauses and network cuts, and nearly all
+of the quota should still be used. Three schemes were compared in a small model before any code was written (80 senders,
+15,000 requests/s; the worst second as a share of the quota):
+
+| | calm | 10% cut off for 3 s | all cut off for 3 s | steady use |
+|---|---|---|---|---|
+| a token bucket on each node | 199% | 199% | 400% | 100% |
+| leased, paced shares | 99% | 129% | 396% | 99.0% |
+| permits that cool from delivery | 100% | 100% | 100% | 98.7% |
+
+Anything that counts sends loses to a cut that heals, since the kernel delivers what it held all at once. Cooling from
+the reply instead of from delivery used 61% of the quota, because of the 40 s tail. The model left out lease moves and
+keeper failover. Everything below was measured on the real code in the simulation, unless it says otherwise.
+
+## Catching up after a late timer
+
+Worker stalls of 1 to 30 ms every 100 ms, 8 workers, 15,000 requests/s. An even 100 ms holds 1,500.
+
+| catch-up allowed | used | busiest 100 ms | first 100 ms after idling |
+|---|---|---|---|
+| none | 34.9% | 541 | 528 |
+| 5 ms | 98.2% | 1,503 | 1,548 |
+| **40 ms** | 99.4% | 1,554 | 2,070 |
+| 200 ms | 99.9% | 3,720 | 4,472 |
+
+With none, a timer of 1 to 2 ms allows one request a wake-up. With 200 ms, a burst comes back every second, since its
+permits cool together. Use falls with distance whatever the setting: 98.8% at a round trip of 5 to 10 ms and 96.0% at 25
+to 50 ms. That is the price of waiting for proof of delivery.
+
+## How many owners
+
+80 workers; `OwnerCountTest` runs each row. The wait is for random arrivals at 90% of the quota.
+
+| quota | owners | 100 requests on an idle cluster | p99 wait | largest share |
+|---|---|---|---|---|
+| 50/s | **1** | 2.0 s | 0.4 s | 100% |
+| | 5 | 2.6 s | 4.7 s | 22% |
+| | 17 | 4.0 s | 30 s | 7% |
+| 15,000/s | 8 | under 1 ms | under 1 ms | 13.5% |
+| | **30** | under 1 ms | 16 ms | 4.6% |
+| | 80 | under 1 ms | 91 ms | 2.5% |
+
+Small shares round badly and sit idle by chance. Large ones put more of the quota and the stored answers on one death.
+One owner for each 500 requests/s stayed. Its cost at 50/s is that the owner's death stops all calls for 5.6 s.
+
+## Per-minute limits
+
+They use the same permits with a 60 s window. Three things needed more.
+
+- **A request heavier than a share.** Borrowing from the keeper, and a bucket whose depth follows the heaviest request,
+  were worked through on paper. Both put request sizes into the ledger so that a successor could honour them. Dealing
+  fewer owners, so that a share is either the whole quota or millions of tokens, needs no protocol. At 3 million tokens
+  an owner, with some requests of 300,000, use was 95.3%. Letting a heavy request's wait count toward its pacing made it
+  97.1%; the final code, at 4 million, gets 98.3%.
+- **A dead owner's share** would be out for a minute. Each renewal now caps the owner's running total 3 s ahead, and the
+  keeper remembers a minute of reported totals, so the share comes back as it cools. One of 8 workers killed every 30 s
+  leaves 97.3% used.
+- **Sharing a shortage.** While a lost owner's permits are out, all owners get the same part of their share, or a
+  restarted worker's shards would have none. Applied to per-minute limits too, that cut the 97.3% to 88.6%, so it is not.
+
+## Backing off after 429s
+
+The keeper cuts the rate to just under what was accepted, and owners brake by themselves during the second that takes.
+The first version is in `bab7dea`. Its weak cases, and what they became:
+
+| case | first version | now |
+|---|---|---|
+| real limit 50 of 100, refusals use up the window | 69.6% used, 2.3% refused | 92.4%, 0.75% |
+| real limit 7,500 of 15,000, likewise | 92.6%, 0.54% | 95.9%, 0.12% |
+| 20% refused at random | 77.6% used | 94.3% |
+| back to the quota after 30 s of refusing everything | 32 s | 12 s |
+| back to the quota after a halved limit lifts | 12 s | 22 s |
+
+- Where refusals count, the accepted rate understates the limit. The cut now goes back to the last rate that was clean.
+- Learning the noise from every calm second crept upward at low rates, until 6.2% were refused in steady state. Above
+  the known ceiling the estimate can now only fall.
+- A brake that grew with the share of refusals seemed gentler, and was worse: 1.5% refused against 0.5%, since it found
+  a balance in which the gateway kept refusing. A fixed pause stayed.
+- Creeping near the known ceiling cut refusals by a third or more, and is why the climb back is slower.
+
+On four real workers at 2,000 requests/s with the limit halved, 203 requests were refused in the first 10 s and 9 of
+24,000 in the next 25 s. The full rate was back 17 s after the limit lifted.
+
+## The slack for a frozen process
+
+The first slack was a thousandth of the quota, on the guess that a freeze would hardly ever land between the lease check
+and the write. The first SIGSTOP of a real worker, on an overloaded machine, gave 507 requests in a second against a
+quota of 501, which is 8 over what was dealt and exactly one gathered write. A write now holds no more requests than the
+slack, and the slack grows to 8 by 2,000 requests/s. Twelve more freezes, over HTTP/1.1 and HTTP/2, put no second over.
+
+## Left as it is
+
+When a worker joins a busy cluster, the others' grants fall at once and the newcomer's rises as their permits cool. On
+four real workers that lost half a second of the quota. Lowering grants in steps would save some of it, for several more
+ledger writes at each join.
