@@ -20,6 +20,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -42,6 +43,8 @@ final class LocalAnswers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalAnswers.class);
   private static final byte ANSWER = 0;
   private static final byte NOTE = 1;
+  private static final int HASHED_KEY_BYTES = Long.BYTES + 1 + Long.BYTES;
+  private static final int BYTES_PER_BUCKET = 128;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int AGE_SAMPLE = 10_000;
   private static final int DELETES_PER_BATCH = 10_000;
@@ -75,14 +78,21 @@ final class LocalAnswers implements AutoCloseable {
   /** Half of the memory caches blocks, indexes and filters, and most of the rest buffers writes. */
   private LocalAnswers(String path, long memoryBytes, long maxDiskBytes) throws RocksDBException {
     this.maxDiskBytes = maxDiskBytes;
+    long writeBufferBytes = Math.min(64 << 20, memoryBytes / 6);
     cache = new LRUCache(memoryBytes / 2, 2);
     options =
         new Options()
             .setCreateIfMissing(true)
-            .setWriteBufferSize(Math.min(64 << 20, memoryBytes / 6))
+            .setWriteBufferSize(writeBufferBytes)
             .setMaxWriteBufferNumber(2)
-            .setMemtablePrefixBloomSizeRatio(0.03)
-            .setMemtableWholeKeyFiltering(true)
+            // Keys are random, so each insert into the default skip list misses the cache all the
+            // way down.
+            .useFixedLengthPrefixExtractor(HASHED_KEY_BYTES)
+            .setMemTableConfig(
+                new HashLinkedListMemTableConfig()
+                    .setBucketCount(writeBufferBytes / BYTES_PER_BUCKET)
+                    .setIfLogBucketDistWhenFlush(false))
+            .setAllowConcurrentMemtableWrite(false)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setMaxOpenFiles(512)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -91,6 +101,7 @@ final class LocalAnswers implements AutoCloseable {
                 new BlockBasedTableConfig()
                     .setBlockCache(cache)
                     .setFilterPolicy(filter)
+                    .setWholeKeyFiltering(false)
                     .setBlockRestartInterval(4)
                     .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
                     .setPinL0FilterAndIndexBlocksInCache(true)
@@ -182,7 +193,8 @@ final class LocalAnswers implements AutoCloseable {
     boolean evict = isOverCap();
     use(
         db -> {
-          try (ReadOptions uncached = new ReadOptions().setFillCache(false);
+          try (ReadOptions uncached =
+                  new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
               RocksIterator all = db.newIterator(uncached)) {
             if (deleteOld(all, nowMillis, evict ? oldestThird(all) : Long.MIN_VALUE) || evict) {
               db.compactRange();

@@ -26,7 +26,8 @@ public final class Jvm {
       List.of(
           "--add-modules=jdk.incubator.vector",
           "-XX:G1HeapRegionSize=4m",
-          "-XX:MaxHeapFreeRatio=100");
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+UseTransparentHugePages");
 
   private Jvm() {}
 

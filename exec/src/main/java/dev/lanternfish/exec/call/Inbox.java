@@ -15,16 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Where network threads leave answers, and the driver picks up the rows that have all theirs. */
 final class Inbox {
-  /** With many calls open, waking the driver for each answer would cost more than the answer. */
+  /**
+   * With many calls open, waking the driver for each answer would cost more than the answer. So it
+   * wakes after a pause, or once the complete rows are a fair share of all.
+   */
   private static final int BUSY_CALLS = 256;
 
+  private static final int CALLS_PER_WAITING_ROW = 8;
+
   private static final Executor AFTER_A_PAUSE =
-      CompletableFuture.delayedExecutor(10, MILLISECONDS, Runnable::run);
+      CompletableFuture.delayedExecutor(100, MILLISECONDS, Runnable::run);
 
   private final ArrayDeque<WaitingRow> complete = new ArrayDeque<>();
   private final Signal arrived = new Signal();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private int openCalls;
+  private boolean woken;
 
   /** Takes a row that is about to make this many calls, perhaps none. */
   synchronized void expect(WaitingRow row, int calls) {
@@ -44,14 +50,16 @@ final class Inbox {
     boolean busy;
     synchronized (this) {
       row.answers[question] = answer;
-      busy = --openCalls >= BUSY_CALLS;
+      openCalls--;
       if (--row.openCalls > 0) {
         return;
       }
       complete.add(row);
-      if (complete.size() > 1) {
+      busy = openCalls >= BUSY_CALLS && complete.size() < openCalls / CALLS_PER_WAITING_ROW;
+      if (complete.size() > 1 && (busy || woken)) {
         return;
       }
+      woken = !busy;
     }
     if (busy) {
       AFTER_A_PAUSE.execute(arrived::fire);
