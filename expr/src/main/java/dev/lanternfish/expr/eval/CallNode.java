@@ -1,9 +1,9 @@
 package dev.lanternfish.expr.eval;
 
-import dev.lanternfish.expr.library.Comparison;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.library.Comparison;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Patchwork;
@@ -21,21 +21,30 @@ record CallNode(
     Kernel kernel, boolean strict, List<Node> arguments, SqlType type, StatementContext context)
     implements Node {
   @Override
-  public Vector evaluate(Rows rows) { return apply(evaluateArguments(rows), rows.size()); }
+  public Vector evaluate(Rows rows) {
+    return apply(evaluateArguments(rows), rows.size());
+  }
 
-@Override public Selection filter(Rows rows) {
- List<Vector> values = evaluateArguments(rows);
- Selection direct = kernel instanceof Comparison comparison ? comparison.select(values.getFirst(), values.getLast()) : null;
- return direct != null ? direct : Selection.whereTrue(apply(values, rows.size()));
-}
+  @Override
+  public Selection filter(Rows rows) {
+    List<Vector> values = evaluateArguments(rows);
+    Selection direct =
+        kernel instanceof Comparison comparison
+            ? comparison.select(values.getFirst(), values.getLast())
+            : null;
+    return direct != null ? direct : Selection.whereTrue(apply(values, rows.size()));
+  }
 
-private List<Vector> evaluateArguments(Rows rows) { List<Vector> values = new ArrayList<>(arguments.size());
+  private List<Vector> evaluateArguments(Rows rows) {
+    List<Vector> values = new ArrayList<>(arguments.size());
     for (Node argument : arguments) {
       values.add(argument.evaluate(rows));
     }
-    return values; }
+    return values;
+  }
 
-private Vector apply(List<Vector> values, int size) { boolean[] nulls = strict ? Predicates.anyNull(values, size) : null;
+  private Vector apply(List<Vector> values, int size) {
+    boolean[] nulls = strict ? Predicates.anyNull(values, size) : null;
     if (nulls == null) {
       return call(values, size);
     }

@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.eval;
 
-import dev.lanternfish.expr.vector.Selection;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -15,6 +14,7 @@ import dev.lanternfish.expr.library.ArrayFunctions;
 import dev.lanternfish.expr.library.Builtins;
 import dev.lanternfish.expr.library.CastKernels;
 import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,9 +47,13 @@ public final class Compiler {
 
     @Override
     public Vector evaluate(Rows rows) {
-      return remembered ? rows.once(node) : node.evaluate(rows); }
+      return remembered ? rows.once(node) : node.evaluate(rows);
+    }
 
-@Override public Selection filter(Rows rows) { return remembered ? Node.super.filter(rows) : node.filter(rows); }
+    @Override
+    public Selection filter(Rows rows) {
+      return remembered ? Node.super.filter(rows) : node.filter(rows);
+    }
   }
 
   public Compiler(StatementContext context) {

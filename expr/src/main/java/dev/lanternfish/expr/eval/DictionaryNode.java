@@ -1,9 +1,9 @@
 package dev.lanternfish.expr.eval;
 
-import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.ObjectVector;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.ValueBlock;
@@ -29,21 +29,28 @@ final class DictionaryNode implements Node {
     this.byEntry = byEntry;
   }
 
-@Override public Vector evaluate(Rows rows) {
- Block block = rows.column(column);
- Vector known = entriesFor(block);
- return known == null ? byRow.evaluate(rows) : known.select(Blocks.valuePositions(block), rows.size());
-}
+  @Override
+  public Vector evaluate(Rows rows) {
+    Block block = rows.column(column);
+    Vector known = entriesFor(block);
+    return known == null
+        ? byRow.evaluate(rows)
+        : known.select(Blocks.valuePositions(block), rows.size());
+  }
 
-@Override public Selection filter(Rows rows) {
- Block block = rows.column(column);
- Vector known = entriesFor(block);
- return known == null ? byRow.filter(rows) : Selection.whereTrue(known, Blocks.valuePositions(block), rows.size());
-}
+  @Override
+  public Selection filter(Rows rows) {
+    Block block = rows.column(column);
+    Vector known = entriesFor(block);
+    return known == null
+        ? byRow.filter(rows)
+        : Selection.whereTrue(known, Blocks.valuePositions(block), rows.size());
+  }
 
-/** The result for each entry of the block's dictionary, or null if the rows must be computed. */
-private @Nullable Vector entriesFor(Block block) {
-    if (block instanceof ValueBlock) { return null;
+  /** The result for each entry of the block's dictionary, or null if the rows must be computed. */
+  private @Nullable Vector entriesFor(Block block) {
+    if (block instanceof ValueBlock) {
+      return null;
     }
     ValueBlock values = block.getUnderlyingValueBlock();
     if (values != dictionary) {
@@ -66,5 +73,5 @@ private @Nullable Vector entriesFor(Block block) {
       }
     }
     return entries;
-}
+  }
 }

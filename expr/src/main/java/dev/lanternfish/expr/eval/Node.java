@@ -9,6 +9,8 @@ public interface Node {
   /** One value for each of the rows, of which there is at least one. */
   Vector evaluate(Rows rows);
 
-/** The rows for which a condition is true. */
-default Selection filter(Rows rows) { return Selection.whereTrue(evaluate(rows)); }
+  /** The rows for which a condition is true. */
+  default Selection filter(Rows rows) {
+    return Selection.whereTrue(evaluate(rows));
+  }
 }

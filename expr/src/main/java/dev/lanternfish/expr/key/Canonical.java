@@ -55,8 +55,10 @@ public final class Canonical {
   }
 
   private static Vector stripZeros(DecimalVector decimals) {
-    if (Arrays.equals(decimals.scales(), new short[decimals.size()])) { return decimals; }
-long[] unscaled = Arrays.copyOf(decimals.unscaled(), decimals.size());
+    if (Arrays.equals(decimals.scales(), new short[decimals.size()])) {
+      return decimals;
+    }
+    long[] unscaled = Arrays.copyOf(decimals.unscaled(), decimals.size());
     short[] scales = Arrays.copyOf(decimals.scales(), decimals.size());
     for (int row = 0; row < unscaled.length; row++) {
       while (scales[row] > 0 && unscaled[row] % 10 == 0) {

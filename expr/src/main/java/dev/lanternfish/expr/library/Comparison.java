@@ -1,7 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.expr.vector.ConstantVector;
-import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -11,7 +9,9 @@ import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.key.Canonical;
 import dev.lanternfish.expr.key.Ordering;
 import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.DecimalVector;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,23 +121,36 @@ public enum Comparison implements Kernel {
     return batch.result(result);
   }
 
-  /** The rows that pass, in one pass, for the commonest filter: integers or times against a constant. Else null. */
-public @Nullable Selection select(Vector left, Vector right) {
- if (!(right instanceof ConstantVector && right.get(0) instanceof Long constant) || left.nulls() != null) { return null; }
- long[] values = left.longs();
- long bound = constant;
- int[] rows = new int[left.size()];
- int count = 0;
- for (int row = 0; row < rows.length; row++) { rows[count] = row; count += outcome(values[row], bound); }
- return new Selection(rows, count);
-}
+  /**
+   * The rows that pass, in one pass, for the commonest filter: integers or times against a
+   * constant. Else null.
+   */
+  public @Nullable Selection select(Vector left, Vector right) {
+    if (!(right instanceof ConstantVector && right.get(0) instanceof Long constant)
+        || left.nulls() != null) {
+      return null;
+    }
+    long[] values = left.longs();
+    long bound = constant;
+    int[] rows = new int[left.size()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += outcome(values[row], bound);
+    }
+    return new Selection(rows, count);
+  }
 
-private int outcome(long left, long right) { // The sign of the difference, corrected for overflow, since a compiled comparison may branch.
-long difference = left - right;
-long less = (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
-return (outcomes >> (1 + (less | ((difference | -difference) >>> 63)))) & 1; }
+  private int outcome(
+      long left,
+      long right) { // The sign of the difference, corrected for overflow, since a compiled
+    // comparison may branch.
+    long difference = left - right;
+    long less = (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
+    return (outcomes >> (1 + (less | ((difference | -difference) >>> 63)))) & 1;
+  }
 
-private long outcome(int order) {
+  private long outcome(int order) {
     return (outcomes >> (Integer.signum(order) + 1)) & 1;
   }
 

@@ -63,9 +63,10 @@ final class Extraction {
     long[] values = batch.argument(1).longs();
     long[] digits = new long[batch.size()];
     short[] scales = new short[digits.length];
+    boolean constant = batch.argument(0) instanceof ConstantVector;
     Field field = null;
     for (int row = 0; row < digits.length; row++) {
-      if (field == null || !(batch.argument(0) instanceof ConstantVector)) {
+      if (field == null || !constant) {
         field =
             field(
                 name((String) requireNonNull(batch.argument(0).get(row))),
@@ -132,8 +133,13 @@ final class Extraction {
     if (ofDate == null) {
       throw Truncation.unsupported(name, type);
     }
-    LongUnaryOperator ofDay = Loops.onceForRuns(day -> ofDate.applyAsLong(LocalDate.ofEpochDay(day)));
-return new Field(kind == Kind.DATE ? ofDay : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))), 0);
+    LongUnaryOperator ofDay =
+        Loops.onceForRuns(day -> ofDate.applyAsLong(LocalDate.ofEpochDay(day)));
+    return new Field(
+        kind == Kind.DATE
+            ? ofDay
+            : micros -> ofDay.applyAsLong(Times.day(Times.toLocal(micros, zone))),
+        0);
   }
 
   private static Field clockField(String name) {

@@ -10,6 +10,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.value.ByteSearch;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.ConstantVector;
@@ -59,7 +60,7 @@ final class Like {
     /** Where the first match at or after the position ends, or -1. */
     int find(Slice text, int start) {
       if (literal != null) {
-        int found = literal.length() == 0 ? start : text.indexOf(literal, start);
+        int found = ByteSearch.indexOf(text, literal, start);
         return found < 0 ? -1 : found + literal.length();
       }
       for (int position = start;

@@ -65,15 +65,25 @@ final class Loops {
     return Vector.of(batch.type(), out.buildValueBlock());
   }
 
-/** The function, but computed only once for a run of equal arguments. Rows in order of time have long runs of one day. */
-static LongUnaryOperator onceForRuns(LongUnaryOperator function) {
- return new LongUnaryOperator() {
-  private boolean started; private long argument; private long result;
+  /**
+   * The function, but computed only once for a run of equal arguments. Rows in order of time have
+   * long runs of one day.
+   */
+  static LongUnaryOperator onceForRuns(LongUnaryOperator function) {
+    return new LongUnaryOperator() {
+      private boolean started;
+      private long argument;
+      private long result;
 
-  @Override public long applyAsLong(long next) {
-   if (!started || next != argument) { started = true; argument = next; result = function.applyAsLong(next); }
-   return result;
+      @Override
+      public long applyAsLong(long next) {
+        if (!started || next != argument) {
+          started = true;
+          argument = next;
+          result = function.applyAsLong(next);
+        }
+        return result;
+      }
+    };
   }
- };
-}
 }

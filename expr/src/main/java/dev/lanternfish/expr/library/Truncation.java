@@ -70,8 +70,9 @@ final class Truncation {
     if (micros > 0) {
       return instant -> instant - Math.floorMod(Times.toLocal(instant, zone), micros);
     }
-    LongUnaryOperator ofDay = Loops.onceForRuns(day -> Times.toInstant(Times.startOfDay(firstDay(day, unit)), zone));
-return instant -> ofDay.applyAsLong(Times.day(Times.toLocal(instant, zone)));
+    LongUnaryOperator ofDay =
+        Loops.onceForRuns(day -> Times.toInstant(Times.startOfDay(firstDay(day, unit)), zone));
+    return instant -> ofDay.applyAsLong(Times.day(Times.toLocal(instant, zone)));
   }
 
   private static long firstDay(long day, CalendarUnit unit) {

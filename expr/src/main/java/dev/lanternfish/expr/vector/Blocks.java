@@ -31,12 +31,18 @@ public final class Blocks {
     };
   }
 
-  /** A view of some rows, which keeps the array. Unlike getPositions, it does not stop to count a dictionary's entries. */
-public static Block select(Block block, int[] rows, int count) {
-  return block instanceof DictionaryBlock view ? DictionaryBlock.create(count, view.getDictionary(), new Selection(rows, count).of(valuePositions(view))) : block.getPositions(rows, 0, count);
-}
+  /**
+   * A view of some rows, which keeps the array. Unlike getPositions, it does not stop to count a
+   * dictionary's entries.
+   */
+  public static Block select(Block block, int[] rows, int count) {
+    return block instanceof DictionaryBlock view
+        ? DictionaryBlock.create(
+            count, view.getDictionary(), new Selection(rows, count).of(valuePositions(view)))
+        : block.getPositions(rows, 0, count);
+  }
 
-public static int[] sequence(int size) {
+  public static int[] sequence(int size) {
     int[] positions = new int[size];
     for (int i = 0; i < size; i++) {
       positions[i] = i;

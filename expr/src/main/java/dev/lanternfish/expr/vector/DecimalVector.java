@@ -2,15 +2,21 @@ package dev.lanternfish.expr.vector;
 
 import dev.lanternfish.core.type.Numerics;
 import dev.lanternfish.core.type.SqlType;
-import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.VariableWidthBlock;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Numerics whose digits fit a long. Each has its own scale, as in PostgreSQL. */
 public final class DecimalVector extends Vector {
+  private static final VarHandle SCALE =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle DIGITS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final long[] unscaled;
   private final short[] scales;
   private final boolean @Nullable [] nulls;
@@ -27,7 +33,8 @@ public final class DecimalVector extends Vector {
   static @Nullable DecimalVector decode(
       Vector numerics, VariableWidthBlock values, int @Nullable [] ids) {
     int size = numerics.size();
-    Slice data = values.getRawSlice();
+    byte[] data = values.getRawSlice().byteArray();
+    int base = values.getRawSlice().byteArrayOffset();
     int[] offsets = values.getRawOffsets();
     int first = values.getRawArrayBase();
     long[] unscaled = new long[size];
@@ -37,8 +44,8 @@ public final class DecimalVector extends Vector {
       int start = offsets[index];
       int length = offsets[index + 1] - start;
       if (length == Numerics.COMPACT_BYTES) {
-        scales[row] = data.getShortUnchecked(start);
-        unscaled[row] = data.getLongUnchecked(start + Short.BYTES);
+        scales[row] = (short) SCALE.get(data, base + start);
+        unscaled[row] = (long) DIGITS.get(data, base + start + Short.BYTES);
       } else if (length != 0) {
         return null;
       }
@@ -82,17 +89,17 @@ public final class DecimalVector extends Vector {
   @Override
   public Block toBlock() {
     int size = size();
-    Slice data = Slices.allocate(size * Numerics.COMPACT_BYTES);
+    byte[] data = new byte[size * Numerics.COMPACT_BYTES];
     int[] offsets = new int[size + 1];
     int end = 0;
     for (int row = 0; row < size; row++) {
       if (nulls == null || !nulls[row]) {
-        data.setShort(end, scales[row]);
-        data.setLong(end + Short.BYTES, unscaled[row]);
+        SCALE.set(data, end, scales[row]);
+        DIGITS.set(data, end + Short.BYTES, unscaled[row]);
         end += Numerics.COMPACT_BYTES;
       }
       offsets[row + 1] = end;
     }
-    return new VariableWidthBlock(size, data, offsets, validity());
+    return new VariableWidthBlock(size, Slices.wrappedBuffer(data), offsets, validity());
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.vector;
 
 import org.jspecify.annotations.Nullable;
+
 /** Some rows of a batch, in ascending order. */
 public record Selection(int[] rows, int size) {
   public static Selection all(int size) {
@@ -8,10 +9,12 @@ public record Selection(int[] rows, int size) {
   }
 
   /** The rows where a boolean vector is true. */
-  public static Selection whereTrue(Vector condition) { return whereTrue(condition, null, condition.size()); }
+  public static Selection whereTrue(Vector condition) {
+    return whereTrue(condition, null, condition.size());
+  }
 
-/** The same where each row names its entry of the vector, unless the ids are null. */
-public static Selection whereTrue(Vector condition, int @Nullable [] ids, int size) {
+  /** The same where each row names its entry of the vector, unless the ids are null. */
+  public static Selection whereTrue(Vector condition, int @Nullable [] ids, int size) {
     long[] values = condition.longs();
     boolean[] nulls = condition.nulls();
     int[] rows = new int[size];
@@ -19,7 +22,7 @@ public static Selection whereTrue(Vector condition, int @Nullable [] ids, int si
     for (int row = 0; row < rows.length; row++) {
       rows[count] = row;
       int entry = ids == null ? row : ids[row];
-count += nulls != null && nulls[entry] ? 0 : (int) values[entry];
+      count += nulls != null && nulls[entry] ? 0 : (int) values[entry];
     }
     return new Selection(rows, count);
   }
