@@ -23,3 +23,4 @@ SELECT '{a,,b}'::text[]
 SELECT 'xyz'::uuid
 SELECT format('%s %s', 1)
 SELECT 1 || 2
+SELECT regexp_replace('a1b2c3', '\d', '#', 3), regexp_replace('a1b2c3', '\d', '#', 1, 3), regexp_replace('a1b2c3', '\d', '#', 3, 0), regexp_replace('aA', 'a', '#', 'gi'), true::name, (-3)::oid, 4294967295::oid::int

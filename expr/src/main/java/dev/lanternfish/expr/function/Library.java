@@ -26,6 +26,11 @@ public final class Library {
     }
   }
 
+  /** Declares a scalar function that fails with 0A000 when a call resolves to it. */
+  public void refuse(String declaration) {
+    put(new Overload(declaration, FunctionKind.SCALAR, null));
+  }
+
   /** Gives every overload of a function a second name. */
   public void alias(String alias, String name) {
     overloads.putAll(alias, List.copyOf(overloads.get(name)));

@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.FunctionKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,7 +52,11 @@ final class Resolution {
     if (candidates.size() > 1) {
       throw failure(SqlState.AMBIGUOUS_FUNCTION, "is not unique");
     }
-    return candidates.getFirst().bind(arguments).orElseThrow();
+    Resolved chosen = candidates.getFirst().bind(arguments).orElseThrow();
+    if (chosen.signature().kind() == FunctionKind.SCALAR && chosen.implementation() == null) {
+      throw failure(SqlState.FEATURE_NOT_SUPPORTED, "is not supported");
+    }
+    return chosen;
   }
 
   /** The candidates with the most positions that pass the test. */

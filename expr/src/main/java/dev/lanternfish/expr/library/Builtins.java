@@ -27,6 +27,7 @@ public final class Builtins {
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);
     AggregateSignatures.declare(LIBRARY);
+    Unsupported.declare(LIBRARY);
   }
 
   private Builtins() {}

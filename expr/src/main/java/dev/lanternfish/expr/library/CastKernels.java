@@ -110,7 +110,9 @@ public final class CastKernels {
       return value;
     }
     if (Category.of(to) == Category.STRING) {
-      return toText(value, from, zone);
+      return to.kind() == Kind.NAME && from.kind() != Kind.CHAR
+          ? TextFormat.format(from, value, zone)
+          : toText(value, from, zone);
     }
     if (from.kind() == Kind.JSONB && to.kind() != Kind.JSON) {
       return fromJsonb((String) value, to, context);
@@ -122,7 +124,16 @@ public final class CastKernels {
     }
     return switch (to.kind()) {
       case BOOLEAN -> (Long) value != 0;
-      case SMALLINT, INTEGER, BIGINT, OID -> Integers.check(toLong(value), to);
+      // An oid and an integer share their 32 bits.
+      case OID ->
+          Integers.check(
+              from.kind() == Kind.BIGINT ? (Long) value : (Long) value & 0xFFFF_FFFFL, to);
+      case SMALLINT, INTEGER, BIGINT ->
+          Integers.check(
+              from.kind() == Kind.OID && to.kind() == Kind.INTEGER
+                  ? ((Long) value).intValue()
+                  : toLong(value),
+              to);
       case REAL ->
           value instanceof Double real
               ? Floats.toReal(real)

@@ -188,7 +188,11 @@ final class MathFunctions {
     library.add(
         "width_bucket(float8, float8, float8, int4) int4",
         row ->
-            bucket(finite(row.real(0)), finite(row.real(1)), finite(row.real(2)), row.integer(3)));
+            bucket(
+                finite(Math.clamp(row.real(0), -Double.MAX_VALUE, Double.MAX_VALUE)),
+                finite(row.real(1)),
+                finite(row.real(2)),
+                row.integer(3)));
   }
 
   private static double sqrt(double x) {
@@ -228,7 +232,8 @@ final class MathFunctions {
   private static BigDecimal finite(double value) {
     if (!Double.isFinite(value)) {
       throw new SqlException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "operand and bounds must be finite");
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+          "the operand must be a number, and the bounds finite");
     }
     return BigDecimal.valueOf(value);
   }

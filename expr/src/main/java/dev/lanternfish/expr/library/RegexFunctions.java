@@ -56,10 +56,15 @@ final class RegexFunctions {
     library.addSet(
         "regexp_matches(text, text, text?) text[]",
         row -> wanted(row, row.text(2, "")).map(match -> caught(row.text(0), match)));
-    library.add("regexp_replace(text, text, text, text?) text", RegexFunctions::replace);
+    library.add(
+        "regexp_replace(text, text, text, text?) text",
+        row -> replace(row, wanted(row, row.text(3, ""))));
+    library.add(
+        "regexp_replace(text, text, text, int4, int4?, text?) text", RegexFunctions::replaceNth);
     library.add("regexp_split_to_array(text, text, text?) text[]", RegexFunctions::split);
     library.addSet("regexp_split_to_table(text, text, text?) text", row -> split(row).stream());
-    library.add("regexp_count(text, text, int4?, text?) int4", row -> fromStart(row, 3).count());
+    library.add(
+        "regexp_count(text, text, int4?, text?) int4", row -> from(once(row, 3), row, 2).count());
     library.add(
         "regexp_substr(text, text, int4?, int4?, text?) text",
         row ->
@@ -89,16 +94,16 @@ final class RegexFunctions {
         .limit(flags.contains("g") ? Long.MAX_VALUE : 1);
   }
 
-  private static Stream<Regex.Match> fromStart(Row row, int flagsIndex) {
-    long skipped = positive(row, 2) - 1;
+  private static Stream<Regex.Match> from(Regex regex, Row row, int startIndex) {
+    long skipped = positive(row, startIndex) - 1;
     String text = row.text(0);
     return skipped > Texts.length(text)
         ? Stream.empty()
-        : once(row, flagsIndex).matches(text, text.offsetByCodePoints(0, (int) skipped));
+        : regex.matches(text, text.offsetByCodePoints(0, (int) skipped));
   }
 
   private static Optional<Regex.Match> nth(Row row, int flagsIndex) {
-    return fromStart(row, flagsIndex).skip(positive(row, 3) - 1).findFirst();
+    return from(once(row, flagsIndex), row, 2).skip(positive(row, 3) - 1).findFirst();
   }
 
   private static long positive(Row row, int index) {
@@ -116,12 +121,21 @@ final class RegexFunctions {
         : match.groups();
   }
 
-  private static String replace(Row row) {
+  /** Replaces one match after a start, or all of them if its number is 0. */
+  private static String replaceNth(Row row) {
+    Stream<Regex.Match> matches = from(Regex.of(row.text(1), row.text(5, "")), row, 3);
+    return replace(
+        row,
+        row.count() > 4 && row.whole(4) == 0
+            ? matches
+            : matches.skip(positive(row, 4) - 1).limit(1));
+  }
+
+  private static String replace(Row row, Stream<Regex.Match> chosen) {
     String text = row.text(0);
     StringBuilder out = new StringBuilder();
     int copied = 0;
-    for (Iterator<Regex.Match> matches = wanted(row, row.text(3, "")).iterator();
-        matches.hasNext(); ) {
+    for (Iterator<Regex.Match> matches = chosen.iterator(); matches.hasNext(); ) {
       Regex.Match match = matches.next();
       out.append(text, copied, match.start())
           .append(

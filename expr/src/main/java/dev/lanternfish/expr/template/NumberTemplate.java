@@ -35,7 +35,9 @@ public final class NumberTemplate {
 
   public NumberTemplate(String template) {
     Matcher parts = SYNTAX.matcher(template);
-    if (template.length() > 200 || !parts.matches()) {
+    if (template.length() > 200
+        || !parts.matches()
+        || CharMatcher.anyOf("09").matchesNoneOf(template)) {
       throw SqlException.unsupported(
           "a number template with fields other than FM, 9, 0, S, MI, TH and separators");
     }

@@ -142,6 +142,13 @@ public final class JsonText {
 
   /** The order of jsonb values. */
   public static int compare(String a, String b) {
+    // As in PostgreSQL, an empty array at the top comes before everything.
+    return a.equals("[]") || b.equals("[]")
+        ? Boolean.compare(b.equals("[]"), a.equals("[]"))
+        : compareParts(a, b);
+  }
+
+  private static int compareParts(String a, String b) {
     Shape shape = shape(a);
     if (shape != shape(b)) {
       return shape.compareTo(shape(b));
@@ -155,7 +162,7 @@ public final class JsonText {
               .thenComparing(
                   Comparators.lexicographical(
                       Comparator.comparing(Part::key, Texts::compare)
-                          .thenComparing(Part::json, JsonText::compare)))
+                          .thenComparing(Part::json, JsonText::compareParts)))
               .compare(parts(a), parts(b));
     };
   }

@@ -8,6 +8,7 @@ import io.trino.spi.block.VariableWidthBlock;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Numerics whose digits fit a long. Each has its own scale, as in PostgreSQL. */

@@ -1,0 +1,52 @@
+package dev.lanternfish.expr.library;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.lanternfish.expr.function.Library;
+import java.util.List;
+
+/**
+ * What PostgreSQL has and this library lacks, so that a call is refused as unsupported and not as a
+ * misspelling.
+ */
+final class Unsupported {
+  private static final String NAMES =
+      """
+      @@ @? @@@ <-> -|- ~<~ ~<=~ ~>=~ ~>~ to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_rank ts_rank_cd ts_headline
+      jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array jsonb_path_query_first jsonb_insert jsonb_set_lax json_object jsonb_object
+      json_populate_record jsonb_populate_record json_populate_recordset jsonb_populate_recordset json_to_record jsonb_to_record json_to_recordset jsonb_to_recordset
+      int4range int8range numrange daterange tsrange tstzrange range_agg array_fill array_shuffle array_sample xmlagg xpath
+      normalize is_normalized to_ascii unistr parse_ident convert get_byte set_byte get_bit set_bit bit_count
+      sind cosd tand cotd asind acosd atand atan2d asinh acosh atanh erf erfc setseed random_normal
+      date_add date_subtract timeofday nextval currval setval lastval pg_sleep pg_input_is_valid
+      """;
+
+  private static final List<String> OVERLOADS =
+      List.of(
+          "substr(bytea, int4, int4?) bytea",
+          "substring(bytea, int4, int4?) bytea",
+          "overlay(bytea, bytea, int4, int4?) bytea",
+          "position(bytea, bytea) int4",
+          "btrim(bytea, bytea) bytea",
+          "ltrim(bytea, bytea) bytea",
+          "rtrim(bytea, bytea) bytea",
+          "~~(bytea, bytea) bool",
+          "!~~(bytea, bytea) bool",
+          "substring(text, text, text) text",
+          "gcd(numeric, numeric) numeric",
+          "lcm(numeric, numeric) numeric",
+          "width_bucket(T, T[]) int4",
+          "array_to_json(T[], bool) json",
+          "regexp_instr(text, text, int4, int4, int4, text?, int4?) int4",
+          "regexp_substr(text, text, int4, int4, text, int4) text");
+
+  private Unsupported() {}
+
+  static void declare(Library library) {
+    Splitter.on(CharMatcher.whitespace())
+        .omitEmptyStrings()
+        .split(NAMES)
+        .forEach(name -> library.refuse(name + "(any?...) text"));
+    OVERLOADS.forEach(library::refuse);
+  }
+}
