@@ -3,6 +3,7 @@ package dev.lanternfish.bench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       JobBench.class,
       StorageBench.class,
       AnalystsBench.class,
+      WaitingBench.class,
       SqlBench.class,
       ClientsBench.class,
     })

@@ -16,8 +16,10 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
     /** It would fail the same way anywhere. */
     STATEMENT,
     NODE_LOST,
-    /** The node could not use the store. Another may be able to. */
-    STORE
+    /** The store refused the node. It may serve another. */
+    STORE_REFUSED,
+    /** The node got no answer from the store, and any statement's tasks there would wait too. */
+    STORE_SILENT
   }
 
   /** Sorts what was thrown on a node, or while talking to it. */
@@ -27,12 +29,11 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
       return new Failure(
           Cause.NODE_LOST, lost.peer(), error.state(), String.valueOf(error.getMessage()));
     }
-    boolean store = error instanceof StoreException && error.state() == SqlState.IO_ERROR;
-    return new Failure(
-        store ? Cause.STORE : Cause.STATEMENT,
-        node,
-        error.state(),
-        String.valueOf(error.getMessage()));
+    Cause cause = Cause.STATEMENT;
+    if (error instanceof StoreException store && store.state() == SqlState.IO_ERROR) {
+      cause = store.isUnclear() ? Cause.STORE_SILENT : Cause.STORE_REFUSED;
+    }
+    return new Failure(cause, node, error.state(), String.valueOf(error.getMessage()));
   }
 
   public boolean retryable() {

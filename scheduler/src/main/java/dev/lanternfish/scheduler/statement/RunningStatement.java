@@ -193,7 +193,7 @@ final class RunningStatement implements Execution {
         callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
     callsAtLastLoss = callsNow;
     boolean usedUp = losses > statement.maxLosses() || lost.writesInPieces();
-    if (!failure.retryable() || (usedUp && failure.cause() == Failure.Cause.STORE)) {
+    if (!failure.retryable() || (usedUp && failure.cause() != Failure.Cause.NODE_LOST)) {
       throw failure.toException();
     }
     if (usedUp || returnedRows > 0 || (statement.readsCoordinatorRows() && lost.wasStarted())) {

@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.CoordinatorRows;
@@ -20,6 +21,8 @@ import java.util.function.BooleanSupplier;
 public final class Scheduler implements StatementRunner {
   final TaskHost host;
   final Map<Long, Placement> placements = new ConcurrentHashMap<>();
+
+  final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
 
   /** Statements that call models wait apart, so a stalled gateway holds up no plain SQL. */
   final AdmissionLine plainLine = new AdmissionLine();

@@ -41,7 +41,7 @@ final class Statement {
     this.plan = plan;
     this.context = context;
     this.rows = rows;
-    this.workers = new Workers(node.cluster().membership());
+    this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
     this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
   }
 

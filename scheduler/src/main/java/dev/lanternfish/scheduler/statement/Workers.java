@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The workers that one statement may use: the active ones, less those that just failed it. */
 final class Workers {
@@ -19,12 +20,21 @@ final class Workers {
   private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(60);
   private static final Duration IF_NO_OTHER = Duration.ofSeconds(1);
 
-  private record Blame(long nanos, Duration lasts) {}
+  record Blame(long nanos, Duration lasts) {
+    boolean isNewerThan(Duration age) {
+      return System.nanoTime() - nanos < age.toNanos();
+    }
+  }
 
   private final Membership membership;
+  private final Map<Peer, Blame> blamedByAll;
   private final Map<Peer, Blame> blamed = new ConcurrentHashMap<>();
 
-  Workers(Membership membership) {
+  /**
+   * @param blamedByAll shared by all of a coordinator's statements
+   */
+  Workers(Membership membership, Map<Peer, Blame> blamedByAll) {
+    this.blamedByAll = blamedByAll;
     this.membership = membership;
   }
 
@@ -42,9 +52,9 @@ final class Workers {
   }
 
   private boolean isBlamed(Peer peer, boolean desperate) {
-    Blame blame = blamed.get(peer);
-    return blame != null
-        && System.nanoTime() - blame.nanos() < (desperate ? IF_NO_OTHER : blame.lasts()).toNanos();
+    return Stream.of(blamed, blamedByAll)
+        .flatMap(blames -> Stream.ofNullable(blames.get(peer)))
+        .anyMatch(blame -> blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts()));
   }
 
   boolean anyActive() {
@@ -59,7 +69,9 @@ final class Workers {
   }
 
   void blame(Failure failure) {
-    Duration lasts = failure.cause() == Failure.Cause.STORE ? AFTER_STORE_FAILURE : AFTER_LOSS;
-    blamed.put(failure.node(), new Blame(System.nanoTime(), lasts));
+    Duration lasts = failure.cause() == Failure.Cause.NODE_LOST ? AFTER_LOSS : AFTER_STORE_FAILURE;
+    blamedByAll.values().removeIf(blame -> !blame.isNewerThan(blame.lasts()));
+    (failure.cause() == Failure.Cause.STORE_SILENT ? blamedByAll : blamed)
+        .put(failure.node(), new Blame(System.nanoTime(), lasts));
   }
 }
