@@ -1,6 +1,7 @@
 package dev.lanternfish.bench;
 
 import dev.lanternfish.bench.clients.ClientsBench;
+import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.WaitingBench;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
       WaitingBench.class,
       SqlBench.class,
       ClientsBench.class,
+      FaultsBench.class,
     })
 public final class Bench {
   public static void main(String[] arguments) {

@@ -1,0 +1,121 @@
+package dev.lanternfish.bench.faults;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.lanternfish.cli.local.FakeModelProcess;
+import dev.lanternfish.cli.local.LocalCluster;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cli.local.ScratchCluster;
+import dev.lanternfish.fakemodel.FakeModelClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "faults",
+    description = "Load a cluster while it suffers faults, and check every promise from outside.")
+public final class FaultsBench implements Callable<Integer> {
+  @Option(names = "--seed", description = "New on each run unless given.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--workers", description = "With --connect, how many the cluster has.")
+  int workers = 4;
+
+  @Option(names = "--coordinators")
+  int coordinators = 3;
+
+  @Option(names = "--quota", description = "Requests a second, from 100 to 5,000.")
+  int quota = 2000;
+
+  @Option(names = "--http", description = "1.1 or 2. Arrival times are exact only on 1.1.")
+  String http = "1.1";
+
+  @Option(names = "--faults", split = ",", description = "Each is inflicted once, in random order.")
+  List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+
+  @Option(
+      names = "--gateway",
+      description = "The URL of a running fake model service, instead of a new one.")
+  @Nullable URI gateway;
+
+  @Option(
+      names = "--connect",
+      description =
+          "The JDBC URL of each coordinator of a running, empty cluster, whose faults are up to you. PGPASSWORD holds admin's password.")
+  List<String> connect = new ArrayList<>();
+
+  @Option(
+      names = "--seconds",
+      description = "With --connect, how long the load runs. Undo every fault before then.")
+  int seconds = 300;
+
+  @Option(names = "--record", description = "A directory for the record and the local nodes' logs.")
+  @Nullable Path record;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkArgument(quota >= 100 && quota <= 5000, "--quota must be from 100 to 5,000");
+    System.out.println("Seed " + seed);
+    Report report = connect.isEmpty() ? checkLocal() : checkRemote();
+    System.out.println(report);
+    if (record != null) {
+      report.save(record);
+    }
+    return report.violations().isEmpty() ? 0 : 1;
+  }
+
+  private Report checkRemote() throws IOException, InterruptedException {
+    String password = System.getenv("PGPASSWORD");
+    if (password == null || gateway == null) {
+      throw new IllegalArgumentException("--connect needs --gateway and PGPASSWORD");
+    }
+    return FaultCheck.run(
+        new Logins(connect, password),
+        new FakeModelClient(gateway),
+        new Limits(workers, quota, http),
+        seed,
+        _ -> Thread.sleep(Duration.ofSeconds(seconds)));
+  }
+
+  private Report checkLocal() throws IOException, InterruptedException {
+    if (gateway != null) {
+      return checkLocal(new FakeModelClient(gateway));
+    }
+    try (FakeModelProcess model = FakeModelProcess.start()) {
+      return checkLocal(model.client());
+    }
+  }
+
+  private Report checkLocal(FakeModelClient model) throws IOException, InterruptedException {
+    try (ScratchCluster scratch = new ScratchCluster()) {
+      LocalCluster cluster = scratch.start(workers, coordinators);
+      try {
+        return FaultCheck.run(
+            Logins.of(cluster),
+            model,
+            new Limits(workers, quota, http),
+            seed,
+            new LocalFaults(cluster, model, faults, seed));
+      } finally {
+        if (record != null) {
+          for (LocalNode node : cluster.nodes()) {
+            Files.copy(
+                node.log(),
+                Files.createDirectories(record).resolve(node.log().getFileName()),
+                StandardCopyOption.REPLACE_EXISTING);
+          }
+        }
+      }
+    }
+  }
+}

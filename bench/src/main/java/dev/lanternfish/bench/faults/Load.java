@@ -1,0 +1,62 @@
+package dev.lanternfish.bench.faults;
+
+import dev.lanternfish.fakemodel.FakeModelClient;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** All the clients at once, until this is closed and each has finished what it had begun. */
+final class Load implements AutoCloseable {
+  /** A job has this many seconds of the quota to do. */
+  private static final int JOB_SECONDS = 8;
+
+  private interface Step {
+    void run(Client client) throws InterruptedException;
+  }
+
+  private final Client parent;
+  private final CountDownLatch stop = new CountDownLatch(1);
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  Load(Client parent, FakeModelClient gateway, int quota) {
+    this.parent = parent;
+    Duration brief = Duration.ofMillis(300);
+    long jobRows = Math.min(Schema.SOURCE.count(), (long) JOB_SECONDS * quota);
+    for (int i = 0; i < 2; i++) {
+      repeat(brief, client -> new Analyst(client).query(client.oneOf(Analyst.Kind.values())));
+      repeat(brief, client -> new Writer(client).write(client.oneOf(Writer.Kind.values())));
+      repeat(brief, client -> new Writer(client).read());
+      repeat(
+          Duration.ofSeconds(2),
+          client -> new Canceller(client).cancel(client.oneOf(Canceller.Route.values())));
+    }
+    repeat(
+        brief,
+        client ->
+            new JobRunner(client, gateway).run(client.oneOf(JobRunner.Kind.values()), jobRows));
+    repeat(
+        Duration.ofSeconds(17), client -> new Administrator(client, gateway, quota).lowerQuota());
+  }
+
+  private void repeat(Duration pause, Step step) {
+    Client client = parent.fork();
+    threads.execute(
+        () -> {
+          try (client) {
+            while (!stop.await(pause.toMillis(), TimeUnit.MILLISECONDS)) {
+              step.run(client);
+            }
+          } catch (InterruptedException | RuntimeException e) {
+            client.recorder.surprise(Violation.Promise.PROGRESS, "a client gave up: %s", e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    stop.countDown();
+    threads.close();
+  }
+}

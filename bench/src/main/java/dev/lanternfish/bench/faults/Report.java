@@ -1,0 +1,85 @@
+package dev.lanternfish.bench.faults;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.lanternfish.bench.faults.Event.End;
+import dev.lanternfish.bench.faults.Event.Failure;
+import dev.lanternfish.bench.faults.Event.Halt;
+import dev.lanternfish.bench.faults.Event.Query;
+import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The verdict on a run, and how much it rests on. */
+public final class Report {
+  private final History history;
+  private final Limits limits;
+  private final List<Violation> violations;
+
+  Report(History history, Limits limits) {
+    this.history = history;
+    this.limits = limits;
+    this.violations = Rules.check(history, limits);
+  }
+
+  public List<Violation> violations() {
+    return violations;
+  }
+
+  /** Writes the clients' events, one a line, and the gateway's counts. */
+  public void save(Path dir) throws IOException {
+    Files.createDirectories(dir);
+    Files.write(dir.resolve("gateway.json"), Json.write(history.gateway()));
+    try (var lines =
+        Json.MAPPER
+            .writer()
+            .withRootValueSeparator("\n")
+            .writeValues(dir.resolve("events.jsonl").toFile())) {
+      lines.writeAll(history.events());
+    }
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    history.all(Failure.class).stream()
+        .collect(
+            groupingBy(
+                failure -> failure.reply().state() + " " + summary(failure.reply().message()),
+                TreeMap::new,
+                toList()))
+        .forEach((error, all) -> text.append("%6d x %s%n".formatted(all.size(), error)));
+    text.append(
+        """
+        %,d requests, at most %,d of %,d in a second
+        %,d LIMIT queries, %,d reads, %,d ends of statements, %,d stored answers
+        writes %s
+        """
+            .formatted(
+                history.gateway().arrivals,
+                history.gateway().maxWindow,
+                limits.quota(),
+                history.all(Query.class).size(),
+                history.all(Read.class).size(),
+                history.all(End.class).size() + history.all(Halt.class).size(),
+                history.ledger().values().stream().mapToLong(List::size).sum(),
+                history.all(Write.class).stream()
+                    .collect(groupingBy(Write::fate, TreeMap::new, counting()))));
+    violations.forEach(
+        each -> text.append("VIOLATION %s: %s%n".formatted(each.promise(), each.evidence())));
+    return text.append(violations.size()).append(" violations").toString();
+  }
+
+  /** The start of a message without its numbers, so that like errors fall together. */
+  private static String summary(String message) {
+    String line = message.lines().findFirst().orElse("").replaceAll("[0-9a-f]{8,}|[0-9]+", "N");
+    return line.substring(0, Math.min(line.length(), 160));
+  }
+}

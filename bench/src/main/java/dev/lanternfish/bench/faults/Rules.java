@@ -1,0 +1,202 @@
+package dev.lanternfish.bench.faults;
+
+import static dev.lanternfish.bench.faults.Violation.Promise.ANSWERS;
+import static dev.lanternfish.bench.faults.Violation.Promise.CANCEL;
+import static dev.lanternfish.bench.faults.Violation.Promise.LIMIT;
+import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
+import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
+import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
+
+import dev.lanternfish.bench.faults.Event.End;
+import dev.lanternfish.bench.faults.Event.Failure;
+import dev.lanternfish.bench.faults.Event.Fate;
+import dev.lanternfish.bench.faults.Event.Halt;
+import dev.lanternfish.bench.faults.Event.Ids;
+import dev.lanternfish.bench.faults.Event.Increment;
+import dev.lanternfish.bench.faults.Event.Note;
+import dev.lanternfish.bench.faults.Event.Query;
+import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Reply;
+import dev.lanternfish.bench.faults.Event.Row;
+import dev.lanternfish.bench.faults.Event.Shape;
+import dev.lanternfish.bench.faults.Event.Surprise;
+import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.fakemodel.Traffic;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** Compares a record with the promises. It looks at nothing else. */
+final class Rules {
+  private static final double CANCEL_SECONDS = 2;
+
+  private final History history;
+  private final Limits limits;
+  private final List<Violation> violations = new ArrayList<>();
+
+  private Rules(History history, Limits limits) {
+    this.history = history;
+    this.limits = limits;
+  }
+
+  static List<Violation> check(History history, Limits limits) {
+    Rules rules = new Rules(history, limits);
+    rules.checkQuota();
+    rules.checkCounter();
+    List<Read> reads = history.all(Read.class);
+    for (Event event : history.events()) {
+      switch (event) {
+        case Query query -> rules.checkQuery(query);
+        case Write write -> {
+          rules.checkStoredRows(write);
+          rules.checkVisibility(write, reads);
+        }
+        case End(String tag, String how, double at) ->
+            rules.checkSilence(tag, how, history.gateway().tag(tag).lastArrival - at);
+        case Halt(String tag, double at, double lastArrival) ->
+            rules.checkSilence(tag, "CANCEL JOB", lastArrival - at);
+        case Surprise(Violation violation) -> rules.violations.add(violation);
+        case Failure(String sql, Reply reply) when reply.state().startsWith("XX") ->
+            rules.report(PROGRESS, "an internal error from %s: %s", sql, reply);
+        case Failure _, Read _, Increment _, Note _ -> {}
+      }
+    }
+    return rules.violations;
+  }
+
+  private void checkQuota() {
+    Stats gateway = history.gateway();
+    if (gateway.maxWindow > limits.quota()) {
+      report(QUOTA, "%d requests in one second, of %d", gateway.maxWindow, limits.quota());
+    }
+    // The gateway's own limit follows the cluster's when that is lowered.
+    if (gateway.refused429 > 0) {
+      report(QUOTA, "%d requests were over the quota then in force", gateway.refused429);
+    }
+  }
+
+  private void checkSilence(String tag, String how, double lateness) {
+    if (lateness > CANCEL_SECONDS) {
+      report(CANCEL, "%s: a request arrived %.2f s after it ended by %s", tag, lateness, how);
+    }
+  }
+
+  private void checkQuery(Query query) {
+    Prompt prompt = query.prompt();
+    boolean predicate = query.shape() == Shape.PREDICATE;
+    checkRows(prompt, query.ids(), query.rows(), ANSWERS);
+    int step = predicate ? Prompt.ACCEPT_EVERY : 1;
+    if (query.rows().stream().anyMatch(row -> row.id() % step != 0)) {
+      report(ANSWERS, "%s returned a row that its predicate rejects", prompt.tag());
+    }
+    long qualifying =
+        LongStream.range(query.ids().first(), query.ids().first() + query.ids().count())
+            .filter(id -> id % step == 0)
+            .limit(query.limit())
+            .count();
+    int rows = query.rows().size();
+    if (rows > qualifying || (rows < qualifying && query.reply().succeeded())) {
+      report(LIMIT, "%s returned %d rows instead of %d", prompt.tag(), rows, qualifying);
+    }
+    // A batch that holds a failing row is sent again in parts, which the gateway cannot tell apart.
+    if (!prompt.poisoned() && !prompt.tag().startsWith(Analyst.SHARED)) {
+      checkCalls(query);
+    }
+  }
+
+  private void checkCalls(Query query) {
+    Traffic traffic = history.gateway().tag(query.prompt().tag());
+    boolean calm = query.reply().began() >= history.calmFrom();
+    boolean predicate = query.shape() == Shape.PREDICATE;
+    // Under faults an abandoned request may have failed with its node, and so has a free retry.
+    long calls =
+        Math.max(traffic.rowsAnswered, calm ? traffic.arrivals - traffic.failed : 0)
+            - (predicate ? history.gateway().tag(query.prompt().rejectedTag()).rowsAnswered : 0);
+    int slack = calm && !predicate && !query.hedging() ? 0 : limits.slack();
+    if (calls > query.limit() + slack) {
+      report(
+          LIMIT,
+          "%s (%s, %s) made %d calls for LIMIT %d and a slack of %d: %s",
+          query.prompt().tag(),
+          query.shape(),
+          query.prompt().function(),
+          calls,
+          query.limit(),
+          slack,
+          query.reply());
+    }
+  }
+
+  /** Each row is one that was asked for, comes once and has its own answer. */
+  private void checkRows(Prompt prompt, Ids ids, List<Row> rows, Violation.Promise strayBreaks) {
+    Set<Long> seen = new HashSet<>();
+    for (Row row : rows) {
+      if (!ids.contain(row.id()) || !seen.add(row.id())) {
+        report(strayBreaks, "%s has a repeated or foreign row: %s", prompt.tag(), row);
+        return;
+      }
+      String own = prompt.answer(row.id());
+      if (!Objects.equals(row.answer(), own)) {
+        report(ANSWERS, "%s has %s, whose own answer is %s", prompt, row, own);
+        return;
+      }
+    }
+  }
+
+  private void checkStoredRows(Write write) {
+    List<Row> rows = history.ledger().getOrDefault(write.prompt().tag(), List.of());
+    checkRows(write.prompt(), write.ids(), rows, WRITES);
+    boolean whole = rows.size() == write.ids().count();
+    boolean allowed =
+        switch (write.fate()) {
+          case ACKNOWLEDGED -> whole;
+          case REFUSED -> rows.isEmpty();
+          case UNKNOWN -> whole || rows.isEmpty();
+        };
+    if (!allowed) {
+      report(WRITES, "%s left %d rows", write, rows.size());
+    }
+  }
+
+  private void checkVisibility(Write write, List<Read> reads) {
+    String tag = write.prompt().tag();
+    boolean stored = history.ledger().containsKey(tag);
+    double dueFrom = write.fate() == Fate.ACKNOWLEDGED ? write.ended() : Double.MAX_VALUE;
+    if (stored && write.began() < history.calmFrom() && write.fate() == Fate.UNKNOWN) {
+      dueFrom = history.calmFrom();
+    }
+    for (Read read : reads) {
+      if (read.rowsByTag().containsKey(tag)) {
+        dueFrom = Math.min(dueFrom, read.reply().ended());
+      }
+    }
+    for (Read read : reads) {
+      long rows = read.rowsByTag().getOrDefault(tag, 0L);
+      boolean allowed =
+          rows == 0
+              ? read.reply().began() <= dueFrom
+              : rows == write.ids().count() && stored && write.fate() != Fate.REFUSED;
+      if (!allowed) {
+        report(WRITES, "a read saw %d rows of %s: %s", rows, write, read.reply());
+        return;
+      }
+    }
+  }
+
+  private void checkCounter() {
+    List<Increment> increments = history.all(Increment.class);
+    long least = increments.stream().filter(each -> each.fate() == Fate.ACKNOWLEDGED).count();
+    long most = increments.stream().filter(each -> each.fate() != Fate.REFUSED).count();
+    if (history.counter() < least || history.counter() > most) {
+      report(WRITES, "the counter is %d after %d to %d updates", history.counter(), least, most);
+    }
+  }
+
+  private void report(Violation.Promise promise, String format, Object... arguments) {
+    violations.add(Violation.of(promise, format, arguments));
+  }
+}

@@ -1,0 +1,236 @@
+package dev.lanternfish.bench.faults;
+
+import static dev.lanternfish.bench.faults.Violation.Promise.ANSWERS;
+import static dev.lanternfish.bench.faults.Violation.Promise.CANCEL;
+import static dev.lanternfish.bench.faults.Violation.Promise.LIMIT;
+import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
+import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
+import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.bench.faults.Event.End;
+import dev.lanternfish.bench.faults.Event.Failure;
+import dev.lanternfish.bench.faults.Event.Fate;
+import dev.lanternfish.bench.faults.Event.Halt;
+import dev.lanternfish.bench.faults.Event.Ids;
+import dev.lanternfish.bench.faults.Event.Increment;
+import dev.lanternfish.bench.faults.Event.Query;
+import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Reply;
+import dev.lanternfish.bench.faults.Event.Row;
+import dev.lanternfish.bench.faults.Event.Shape;
+import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.bench.faults.Violation.Promise;
+import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.fakemodel.Traffic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each test plants a violation in a record, next to the nearest record that is in order. */
+class RulesTest {
+  private static final Limits LIMITS = new Limits(2, 500, "1.1");
+  private static final double FAULTY = 10;
+  private static final double CALM = 100;
+  private static final Prompt PROMPT = Prompt.plain("t");
+  private static final Ids IDS = new Ids(1, 3);
+
+  private final Stats gateway = new Stats();
+  private final Map<String, List<Row>> ledger = new HashMap<>();
+  private long counter;
+
+  @Test
+  void anotherRowsAnswer() {
+    assertThat(broken(query(2, rows(1, 2)))).isEmpty();
+    List<Row> swapped = List.of(new Row(1, PROMPT.answer(2)), new Row(2, PROMPT.answer(1)));
+    assertThat(broken(query(2, swapped))).containsExactly(ANSWERS);
+
+    ledger.put("t", swapped);
+    assertThat(broken(new Write(PROMPT, new Ids(1, 2), Fate.ACKNOWLEDGED, 1, 2)))
+        .containsExactly(ANSWERS);
+  }
+
+  @Test
+  void aNullForARowThatDidNotFail() {
+    assertThat(broken(query(1, List.of(new Row(1, null))))).containsExactly(ANSWERS);
+  }
+
+  @Test
+  void anAnswerForARowThatFailed() {
+    Prompt poisoned = new Prompt("t", Prompt.Function.COMPLETE, true);
+    Write write = new Write(poisoned, new Ids(Prompt.POISON_EVERY, 1), Fate.ACKNOWLEDGED, 1, 2);
+    ledger.put("t", List.of(new Row(Prompt.POISON_EVERY, null)));
+    assertThat(broken(write)).isEmpty();
+    ledger.put("t", rows(Prompt.POISON_EVERY));
+    assertThat(broken(write)).containsExactly(ANSWERS);
+  }
+
+  @Test
+  void aRowOfTwoAttempts() {
+    assertThat(broken(query(2, rows(1, 1)))).containsExactly(ANSWERS);
+  }
+
+  @Test
+  void aSecondOverTheQuota() {
+    gateway.maxWindow = 500;
+    assertThat(broken()).isEmpty();
+    gateway.maxWindow = 501;
+    assertThat(broken()).containsExactly(QUOTA);
+  }
+
+  @Test
+  void aSecondOverALoweredQuota() {
+    gateway.refused429 = 1;
+    assertThat(broken()).containsExactly(QUOTA);
+  }
+
+  @Test
+  void aLateRequest() {
+    traffic("t", 1).lastArrival = 12;
+    assertThat(broken(new End("t", "a cancel", 10), new Halt("job", 10, 12))).isEmpty();
+    assertThat(broken(new End("t", "a cancel", 9.99))).containsExactly(CANCEL);
+    assertThat(broken(new Halt("job", 9.99, 12))).containsExactly(CANCEL);
+  }
+
+  @Test
+  void aLostWrite() {
+    assertThat(broken(write(Fate.UNKNOWN))).isEmpty();
+    assertThat(broken(write(Fate.ACKNOWLEDGED))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aWriteThatStayedAfterItsError() {
+    ledger.put("t", rows(1, 2, 3));
+    assertThat(broken(write(Fate.UNKNOWN))).isEmpty();
+    assertThat(broken(write(Fate.REFUSED))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aWriteThatWasVisibleForAWhile() {
+    assertThat(broken(write(Fate.REFUSED), read(1, 3))).containsExactly(WRITES);
+    assertThat(broken(write(Fate.UNKNOWN), read(1, 3))).containsExactly(WRITES);
+  }
+
+  @Test
+  void partOfAWrite() {
+    ledger.put("t", rows(1, 2));
+    assertThat(broken(write(Fate.UNKNOWN))).containsExactly(WRITES);
+    ledger.put("t", rows(1, 2, 3));
+    assertThat(broken(write(Fate.ACKNOWLEDGED), read(1, 2))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aJobThatCommittedTwiceOrLeftItsSnapshot() {
+    ledger.put("t", rows(1, 2, 3, 1, 2, 3));
+    assertThat(broken(write(Fate.ACKNOWLEDGED))).containsOnly(WRITES);
+    ledger.put("t", rows(1, 2, -7));
+    assertThat(broken(write(Fate.ACKNOWLEDGED))).containsOnly(WRITES);
+  }
+
+  @Test
+  void aStaleRead() {
+    ledger.put("t", rows(1, 2, 3));
+    assertThat(broken(write(Fate.ACKNOWLEDGED), read(4.9, 0), read(5.1, 3))).isEmpty();
+    assertThat(broken(write(Fate.ACKNOWLEDGED), read(5.1, 0))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aReadThatGoesBack() {
+    ledger.put("t", rows(1, 2, 3));
+    assertThat(broken(write(Fate.UNKNOWN), read(6, 3), read(6.5, 0))).isEmpty();
+    assertThat(broken(write(Fate.UNKNOWN), read(6, 3), read(7.5, 0))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aWriteThatWasNotSettledOnceServiceWasBack() {
+    ledger.put("t", rows(1, 2, 3));
+    assertThat(broken(write(Fate.UNKNOWN), read(CALM - 1, 0))).isEmpty();
+    assertThat(broken(write(Fate.UNKNOWN), read(CALM + 1, 0))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aLostOrRepeatedUpdate() {
+    Event[] updates = {
+      new Increment(Fate.ACKNOWLEDGED), new Increment(Fate.UNKNOWN), new Increment(Fate.REFUSED)
+    };
+    assertThat(broken(updates)).containsExactly(WRITES);
+    counter = 2;
+    assertThat(broken(updates)).isEmpty();
+    counter = 3;
+    assertThat(broken(updates)).containsExactly(WRITES);
+  }
+
+  @Test
+  void tooManyOrTooFewRows() {
+    assertThat(broken(query(5, rows(1, 2, 3)))).isEmpty();
+    assertThat(broken(query(2, rows(1, 2, 3)))).containsExactly(LIMIT);
+    assertThat(broken(query(3, rows(1, 2)))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void tooManyCalls() {
+    Query calm = new Query(PROMPT, Shape.SELECT_LIST, IDS, 1, false, success(CALM), rows(1));
+    traffic("t", 1);
+    assertThat(broken(calm)).isEmpty();
+    traffic("t", 2);
+    assertThat(broken(calm)).containsExactly(LIMIT);
+    traffic("t", 1 + LIMITS.slack());
+    assertThat(broken(query(1, rows(1)))).isEmpty();
+    traffic("t", 2 + LIMITS.slack());
+    assertThat(broken(query(1, rows(1)))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void tooManyCallsBeyondTheRejectedRows() {
+    Query query = new Query(PROMPT, Shape.PREDICATE, IDS, 1, true, success(FAULTY), rows(3));
+    traffic(PROMPT.rejectedTag(), 70);
+    traffic("t", 71 + LIMITS.slack());
+    assertThat(broken(query)).isEmpty();
+    traffic("t", 72 + LIMITS.slack());
+    assertThat(broken(query)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void anInternalError() {
+    assertThat(broken(new Failure("t", new Reply(0, 1, 2, "08006", "")))).isEmpty();
+    assertThat(broken(new Failure("t", new Reply(0, 1, 2, "XX000", "")))).containsExactly(PROGRESS);
+  }
+
+  private List<Promise> broken(Event... events) {
+    return Rules.check(new History(List.of(events), CALM, gateway, ledger, counter), LIMITS)
+        .stream()
+        .map(Violation::promise)
+        .toList();
+  }
+
+  private Traffic traffic(String tag, long answered) {
+    Traffic traffic = new Traffic();
+    traffic.arrivals = answered;
+    traffic.rowsAnswered = answered;
+    gateway.tags.put(tag, traffic);
+    return traffic;
+  }
+
+  private static Query query(int limit, List<Row> rows) {
+    return new Query(PROMPT, Shape.SELECT_LIST, IDS, limit, true, success(FAULTY), rows);
+  }
+
+  /** Its client hears of it at 5 s. */
+  private static Write write(Fate fate) {
+    return new Write(PROMPT, IDS, fate, 0, 5);
+  }
+
+  private static Read read(double began, long rows) {
+    return new Read(success(began), rows == 0 ? Map.of() : Map.of("t", rows));
+  }
+
+  private static Reply success(double began) {
+    return new Reply(0, began, began + 1, Reply.SUCCESS, "");
+  }
+
+  private static List<Row> rows(long... ids) {
+    return LongStream.of(ids).mapToObj(id -> new Row(id, PROMPT.answer(id))).toList();
+  }
+}
