@@ -141,7 +141,7 @@ final class Rules {
       }
       String own = prompt.answer(row.id());
       if (!Objects.equals(row.answer(), own)) {
-        report(ANSWERS, "%s has %s, whose own answer is %s", prompt, row, own);
+        report(ANSWERS, "%s has %s, whose own answer is %s", prompt, row, String.valueOf(own));
         return;
       }
     }
