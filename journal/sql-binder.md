@@ -50,7 +50,7 @@ joins and subqueries to find the most, and they found nothing. The differences c
 
 | found by | difference |
 |---|---|
-| generated single operations with mixed types | `NULLIF` had the common type, where PostgreSQL has the left type of the `=` that it chose. `max(varchar)` was not `text`, `max(boolean)` existed, and `NULL - NULL` chose the `jsonb` operator. |
+| generated single operations with mixed types | `NULLIF` had the common type, where PostgreSQL has the left type of the `=` that it chose. `max(varchar)` was not `text`, `max(boolean)` existed, and `NULL - NULL` chose the `jsonb` operator. An `IN` list gave one type to columns and constants alike, where PostgreSQL compares each column on its own. |
 | rereading the rewrite, then a written case | `UPDATE ... WHERE a AND b` evaluated `b` for rows where `a` is NULL, and so divided by zero. A filter stops at a NULL conjunct, but the `CASE` of the rewrite did not. |
 | statements at the size limits | 475 chained `WITH` queries overflowed the planner's stack, as each was bound at depth 1. A use now counts its query's height. 5,000 conditions joined by `OR` ran the workers out of memory in the evaluator. |
 | each literal of the written cases as a parameter in turn (318 statements) | `percentile_disc($1)` was ambiguous, and describing a statement raised errors of constants that a parameter would have guarded. |
