@@ -162,22 +162,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
         .membership()
         .deal(gateway)
         .ifPresent(
-            deal -> {
-              addOwned(deal, shards);
-              // A warm copy: also the shards that this node would get if any one owner went.
-              for (var lost : deal.owners().size() > 1 ? deal.owners() : List.of()) {
-                addOwned(
-                    new Deal(deal.owners().stream().filter(peer -> !peer.equals(lost)).toList()),
-                    shards);
-              }
-            });
+            deal ->
+                IntStream.range(0, Deal.SHARDS)
+                    .filter(shard -> deal.owner(shard).equals(rpc.self()))
+                    .forEach(shards::set));
     return shards;
-  }
-
-  private void addOwned(Deal deal, BitSet shards) {
-    IntStream.range(0, Deal.SHARDS)
-        .filter(shard -> deal.owner(shard).equals(rpc.self()))
-        .forEach(shards::set);
   }
 
   private void dealsChanged() {

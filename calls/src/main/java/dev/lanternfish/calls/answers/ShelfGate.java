@@ -37,14 +37,6 @@ final class ShelfGate {
     this.owned = owned;
     this.loader = loader;
     this.next = next;
-    follow();
-  }
-
-  private void follow() {
-    loop.schedule(
-        () -> loader.apply(owned.get()).whenCompleteAsync((_, _) -> follow(), loop),
-        CATCH_UP_SECONDS,
-        TimeUnit.SECONDS);
   }
 
   void pass(AnswerStore.Lookup lookup) {
