@@ -2,8 +2,10 @@ package dev.lanternfish.calls.books;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 
 /** Decides, for one call site across the cluster, when requests are hedged and how many. */
 final class HedgeBook {
@@ -11,6 +13,12 @@ final class HedgeBook {
 
   /** Below this, a pause of the JVM would look like a straggler. */
   private static final long EARLIEST_MILLIS = 500;
+
+  /**
+   * A slow moment can use up the cap on requests that were about to finish. As much again is kept
+   * for those that are this many times older still, which are sure to be stragglers.
+   */
+  private static final long LATE_FACTOR = 3;
 
   private static final long FREE_HEDGES = 8;
   private static final long CALLS_PER_HEDGE = 50;
@@ -20,6 +28,7 @@ final class HedgeBook {
 
   private final long limit;
   private final Map<Long, Long> allowedByAccount = new HashMap<>();
+  private final Set<Long> toldToWaitLonger = new HashSet<>();
   private long allowedInAll;
 
   HedgeBook(long limit) {
@@ -50,17 +59,23 @@ final class HedgeBook {
       lost += site.hedgesLost();
     }
     boolean losing = lost >= LOSSES_BEFORE_JUDGING && lost > LOSSES_PER_WIN * won;
-    long cap = losing ? 0 : Math.min(limit, FREE_HEDGES + calls / CALLS_PER_HEDGE);
+    long share = losing ? 0 : FREE_HEDGES + calls / CALLS_PER_HEDGE;
+    long earlyCap = Math.min(limit, share);
+    long lateCap = Math.min(limit, 2 * share);
+    long cap = toldToWaitLonger.remove(account) ? lateCap : earlyCap;
     long before = allowedByAccount.getOrDefault(account, 0L);
     long more = Math.max(0, Math.min(wanted - before, cap - allowedInAll));
     allowedByAccount.put(account, before + more);
     allowedInAll += more;
     OptionalDouble median = medianMillis(sites, remembered);
-    boolean refused = more == 0 && wanted > before;
-    long afterMillis =
-        median.isEmpty() || refused
-            ? 0
-            : Math.max(EARLIEST_MILLIS, Math.round(TIMES_MEDIAN * median.getAsDouble()));
+    if (median.isEmpty() || (allowedInAll >= lateCap && more == 0 && wanted > before)) {
+      return new Reports.Hedges(0, before + more);
+    }
+    long afterMillis = Math.max(EARLIEST_MILLIS, Math.round(TIMES_MEDIAN * median.getAsDouble()));
+    if (allowedInAll >= earlyCap && more == 0) {
+      toldToWaitLonger.add(account);
+      afterMillis *= LATE_FACTOR;
+    }
     return new Reports.Hedges(afterMillis, before + more);
   }
 }

@@ -14,7 +14,14 @@ class HedgeBookTest {
   void hedgesAreASmallShareOfCallsAcrossAccounts() {
     assertThat(grant(1, 20, site(1000, 0, 0)).allowed()).isEqualTo(20);
     assertThat(grant(2, 20, site(1000, 0, 0)).allowed()).isEqualTo(8);
-    assertThat(grant(2, 20, site(1000, 0, 0)).afterMillis()).isZero();
+  }
+
+  @Test
+  void pastThatShareOnlyMuchOlderRequestsAreHedgedAndThenNone() {
+    assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(900, 28));
+    assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(2700, 28));
+    assertThat(grant(1, 100, site(1000, 0, 0)).allowed()).isEqualTo(56);
+    assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(0, 56));
   }
 
   @Test
