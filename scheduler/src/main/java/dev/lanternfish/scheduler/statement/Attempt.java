@@ -3,7 +3,6 @@ package dev.lanternfish.scheduler.statement;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.page.PageCodec;
@@ -183,12 +182,9 @@ final class Attempt {
         stopped = true;
         result.finishWriter();
       }
-      // A job waits for workers to come back, and keeps the pieces that it has.
-      if (stage.isStarved() && !statement.workers.anyActive() && !statement.context.job()) {
-        Peer self = statement.node.rpc().self();
-        fail(
-            new Failure(
-                Failure.Cause.NODE_LOST, self, SqlState.CONNECTION_FAILURE, "no worker is left"));
+
+      if (stage.hasGivenUp()) {
+        fail(Failure.of(Statement.noWorker(), statement.node.rpc().self()));
       }
     }
   }

@@ -47,6 +47,7 @@ final class ElasticStage {
   private final Map<Split, Integer> losses = new HashMap<>();
   private int allowedTasks;
   private int splitsReadInVain;
+  private long lastServedNanos = System.nanoTime();
   private boolean sealed;
 
   /**
@@ -174,8 +175,12 @@ final class ElasticStage {
     return allowed;
   }
 
-  boolean isStarved() {
-    return readers.isEmpty() && !stage.splits.isEmpty();
+  /** Whether it has had splits left and no worker for as long as a statement waits for one. */
+  boolean hasGivenUp() {
+    if (!readers.isEmpty() || stage.splits.isEmpty() || statement.workers.anyActive()) {
+      lastServedNanos = System.nanoTime();
+    }
+    return !statement.waitsForWorkers(lastServedNanos);
   }
 
   /** Whether it will never add another task. The first time, its reader is told so. */

@@ -15,7 +15,6 @@ import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.tables.Split;
 import io.trino.spi.Page;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RunningStatement implements Execution {
   private static final Logger LOG = LoggerFactory.getLogger(RunningStatement.class);
-  private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
+
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
@@ -169,15 +168,14 @@ final class RunningStatement implements Execution {
   }
 
   private List<Peer> awaitWorkers() {
-    long deadline = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
+    long start = System.nanoTime();
     while (true) {
       List<Peer> workers = statement.workers.usable();
       if (!workers.isEmpty() || !statement.usesWorkers()) {
         return workers;
       }
-      if (!statement.context.job() && System.nanoTime() - deadline > 0) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
+      if (!statement.waitsForWorkers(start)) {
+        throw Statement.noWorker();
       }
       pause(LONGEST_PAUSE_MILLIS);
     }

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.plan.DistributedPlan;
@@ -10,12 +12,14 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.task.NodeServices;
 import dev.lanternfish.tables.Split;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** What all the attempts at one plan share. */
 final class Statement {
+  private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
   private static final int JOB_LOSSES = 10;
   private static final int QUERY_LOSSES = 5;
 
@@ -78,6 +82,18 @@ final class Statement {
 
   boolean has(Class<? extends PlanNode> kind) {
     return plan.fragments().stream().anyMatch(fragment -> fragment.has(kind));
+  }
+
+  /**
+   * Whether a statement that has had no worker since then should go on waiting. A job always does.
+   */
+  boolean waitsForWorkers(long sinceNanos) {
+    return context.job() || System.nanoTime() - sinceNanos < WAIT_FOR_WORKERS.toNanos();
+  }
+
+  static SqlException noWorker() {
+    return new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES, "no worker is up to run the statement");
   }
 
   /** How often the same work may be lost. Past that, it may be what kills the workers. */

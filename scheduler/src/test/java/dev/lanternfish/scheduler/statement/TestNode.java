@@ -1,0 +1,72 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.scheduler.task.NodeServices;
+import dev.lanternfish.scheduler.task.TaskHost;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.tables.Storage;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node on a real socket, with a way to the shared store that a test can hold up or break. */
+final class TestNode implements AutoCloseable {
+  final MemoryPool memory = new MemoryPool(256 << 20);
+  final Set<String> dataFilesRead = ConcurrentHashMap.newKeySet();
+  final RpcServer rpc;
+  final TaskHost host;
+  volatile Runnable beforeDataFile = () -> {};
+  private final Transport transport = new Transport("test", 1);
+
+  TestNode(String name, FakeCluster cluster, ObjectStore shared) {
+    rpc =
+        RpcServer.start(
+            transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "a secret for this test"));
+    Storage storage = new Storage(new Way(shared), S3Settings.NONE);
+    host = new TaskHost(new NodeServices(rpc, cluster, storage, null, memory, Path.of("unused")));
+  }
+
+  @Override
+  public void close() {
+    host.close();
+    rpc.close();
+    transport.close();
+  }
+
+  private final class Way extends InMemoryStore {
+    private final ObjectStore shared;
+
+    Way(ObjectStore shared) {
+      this.shared = shared;
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+      return shared.get(key);
+    }
+
+    @Override
+    public Optional<Listed> stat(String key) {
+      return shared.stat(key);
+    }
+
+    @Override
+    public Reader open(String key) {
+      if (key.endsWith(".parquet")) {
+        beforeDataFile.run();
+        dataFilesRead.add(key);
+      }
+      return shared.open(key);
+    }
+
+    @Override
+    public Upload create(String key) {
+      return shared.create(key);
+    }
+  }
+}
