@@ -34,9 +34,9 @@ final class QueryGenerator {
   }
 
   Generated next() {
-    Source top = select(2, List.of());
+    Source top = select(1 + random.nextInt(2), List.of());
     boolean ordered = top.uniqueK && random.nextBoolean();
-    String columns = pick("k, g, s, t", "k, s", "k, t", "k");
+    String columns = pick("k, g, s, t", "k, g, s, t", "k, s", "k, t");
     String limit = ordered && random.nextBoolean() ? limit(usesInPredicates > 0) : "";
     return new Generated(
         "SELECT " + columns + " FROM " + top.sql + (ordered ? " ORDER BY k" : "") + limit,
@@ -110,7 +110,7 @@ final class QueryGenerator {
     Source left = source(depth, outer);
     List<Source> scope = new ArrayList<>(List.of(left));
     String from = left.sql;
-    if (random.nextInt(3) == 0) {
+    if (random.nextBoolean()) {
       String kind =
           pick(
               "JOIN",
@@ -140,7 +140,7 @@ final class QueryGenerator {
     }
     boolean uniqueK = left.uniqueK && scope.size() == 1;
     List<Source> visible = concat(scope, outer);
-    String where = random.nextInt(3) == 0 ? "" : " WHERE " + predicate(depth, visible);
+    String where = random.nextBoolean() ? "" : " WHERE " + predicate(depth, visible);
     return derived(
         "SELECT %s.k, %s AS g, %s AS s, %s AS t FROM %s%s"
             .formatted(
@@ -206,7 +206,7 @@ final class QueryGenerator {
     if (depth <= 0) {
       return column(scope, "s", "t");
     }
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(10)) {
       case 0, 1 -> call("ai_summarize(%s)", depth, scope);
       case 2, 3 -> call("ai_classify(%s, ARRAY['bug', 'billing', 'other'])", depth, scope);
       case 4, 5 ->
@@ -245,7 +245,8 @@ final class QueryGenerator {
 
   private String call(String format, int depth, List<Source> scope) {
     costlyUses++;
-    return format.formatted(text(depth - 1, scope));
+    // An argument that is never NULL shows a call made for a row that an outer join padded.
+    return format.formatted(pick("%s", "concat('about ', %s)").formatted(text(depth - 1, scope)));
   }
 
   private String number(List<Source> scope) {

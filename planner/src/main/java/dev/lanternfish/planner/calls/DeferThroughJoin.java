@@ -30,8 +30,8 @@ final class DeferThroughJoin {
    */
   private static final double FEW_ROWS = 1_000;
 
-  /** If a sort is between the LIMIT and the join, it gets every pair. */
-  private static final double MAX_SORTED_PAIRS = 10_000_000;
+  /** This many pairs can be tried one by one in a few seconds. */
+  private static final double FEW_PAIRS = 10_000_000;
 
   private final Rel.Join join;
   private Deferred left;
@@ -81,15 +81,15 @@ final class DeferThroughJoin {
    * any other term.
    */
   private Optional<Deferred> asArrayMembership() {
+    List<Term> linking = conjuncts.stream().filter(conjunct -> uses(conjunct, right)).toList();
     if (Rels.showsRight(join.kind())
-        || conjuncts.size() != 1
+        || linking.size() != 1
         || !right.predicates().isEmpty()
         || demand == Demand.ALL
         || rows(right) > FEW_ROWS) {
       return Optional.empty();
     }
-    Term condition = conjuncts.getFirst();
-    return Equality.between(condition, Rels.variables(left.rel()), Rels.variables(right.rel()))
+    return asKey(linking.getFirst())
         .filter(
             key ->
                 !key.nullsEqual()
@@ -107,21 +107,21 @@ final class DeferThroughJoin {
                       List.of(
                           new Rel.AggregateValue(
                               list, "array_agg", List.of(key.right()), true, null, List.of())));
-              Term member =
-                  Logic.choose(
-                      Logic.isNull(list), Logic.FALSE, Logic.compare(key.left(), "= any", list));
+              Term member = Logic.compare(key.left(), "= any", list);
+              conjuncts.set(
+                  conjuncts.indexOf(linking.getFirst()),
+                  Logic.isTwoValued(linking.getFirst()) ? Logic.isTrue(member) : member);
+              Term matches = Logic.choose(Logic.isNull(list), Logic.FALSE, Logic.and(conjuncts));
               Deferred joined =
                   left.over(new Rel.Join(JoinKind.INNER, left.rel(), lists, Logic.TRUE));
               return join.mark() != null
-                  ? joined.plus(
-                      Map.of(
-                          join.mark(),
-                          Logic.isTwoValued(condition) ? Logic.isTrue(member) : member),
-                      List.of())
+                  ? joined.plus(Map.of(join.mark(), matches), List.of())
                   : joined.plus(
                       Map.of(),
                       List.of(
-                          join.kind() == JoinKind.SEMI ? member : Logic.not(Logic.isTrue(member))));
+                          join.kind() == JoinKind.SEMI
+                              ? matches
+                              : Logic.not(Logic.isTrue(matches))));
             });
   }
 
@@ -130,29 +130,40 @@ final class DeferThroughJoin {
    * trying each pair.
    */
   private void computeKeyIfThereIsNoOther() {
-    Set<Variable> leftVariables = Rels.variables(left.rel());
-    Set<Variable> rightVariables = Rels.variables(right.rel());
-    List<Term> keys =
-        conjuncts.stream()
-            .filter(
-                conjunct -> Equality.between(conjunct, leftVariables, rightVariables).isPresent())
-            .toList();
-
-    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !triesEachPair()) {
+    List<Term> keys = conjuncts.stream().filter(conjunct -> asKey(conjunct).isPresent()).toList();
+    if (!keys.isEmpty() && keys.stream().allMatch(Terms::hasCalls) && !tryingEachPairSavesCalls()) {
       conjuncts.set(conjuncts.indexOf(keys.getFirst()), computeOnSides(keys.getFirst()));
     }
   }
 
-  private boolean triesEachPair() {
-    if (join.kind() != JoinKind.INNER || conjuncts.stream().anyMatch(Terms::isVolatile)) {
+  private boolean tryingEachPairSavesCalls() {
+    if (conjuncts.stream().anyMatch(Terms::isVolatile)) {
       return false;
     }
-    boolean affordable =
-        demand == Demand.SOME
-            || (demand == Demand.FIRST_IN_ORDER && rows(left) * rows(right) <= MAX_SORTED_PAIRS);
-    return Rels.hasAtMostOneRow(left.rel())
-        || Rels.hasAtMostOneRow(right.rel())
-        || (affordable && Math.min(rows(left), rows(right)) <= FEW_ROWS);
+    boolean fewPairs = rows(left) * rows(right) <= FEW_PAIRS;
+    if (fewPairs
+        && conjuncts.stream()
+            .anyMatch(
+                conjunct ->
+                    !Terms.hasCalls(conjunct) && uses(conjunct, left) && uses(conjunct, right))) {
+      return true;
+    }
+    // A sort between the LIMIT and the join gets every pair.
+    boolean limitStopsCalls =
+        Math.min(rows(left), rows(right)) <= FEW_ROWS
+            && (demand == Demand.SOME || (demand == Demand.FIRST_IN_ORDER && fewPairs));
+    return join.kind() == JoinKind.INNER
+        && (limitStopsCalls
+            || Rels.hasAtMostOneRow(left.rel())
+            || Rels.hasAtMostOneRow(right.rel()));
+  }
+
+  private Optional<Equality> asKey(Term conjunct) {
+    return Equality.between(conjunct, Rels.variables(left.rel()), Rels.variables(right.rel()));
+  }
+
+  private static boolean uses(Term term, Deferred side) {
+    return Terms.uses(term, Rels.variables(side.rel()));
   }
 
   private double rows(Deferred side) {
@@ -167,13 +178,27 @@ final class DeferThroughJoin {
     if (!Terms.hasCalls(term)) {
       return term;
     }
-    Assignment answer = Assignment.of("answer", term);
-    if (!Terms.uses(term, Rels.variables(right.rel()))) {
-      left = left.computing(List.of(answer));
-    } else if (!Terms.uses(term, Rels.variables(left.rel()))) {
-      right = right.computing(List.of(answer));
-    } else {
+    if (uses(term, left) && uses(term, right)) {
       return term.mapArguments(this::computeOnSides);
+    }
+    boolean onLeft = !uses(term, right);
+    // A row that fails the join's other conditions on its side matches nothing, whatever its
+    // answer.
+    List<Term> guard =
+        conjuncts.stream()
+            .filter(
+                other ->
+                    !uses(other, onLeft ? right : left)
+                        && !Terms.isVolatile(other)
+                        && !Terms.anyPart(other, term::equals))
+            .filter(other -> join.kind() != JoinKind.MARK || Logic.isTwoValued(other))
+            .toList();
+    Assignment answer =
+        Assignment.of("answer", guard.isEmpty() ? term : Logic.when(Logic.and(guard), term));
+    if (onLeft) {
+      left = left.computing(List.of(answer));
+    } else {
+      right = right.computing(List.of(answer));
     }
     return answer.variable();
   }

@@ -1,12 +1,8 @@
 package dev.lanternfish.planner.cost;
 
-import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,21 +43,11 @@ public final class Selectivity {
     }
     boolean constantFirst = call.arguments().getFirst() instanceof Term.Literal;
     Term column = call.arguments().get(constantFirst ? 1 : 0);
-    if (!(call.arguments().get(constantFirst ? 0 : 1)
-        instanceof Term.Literal(SqlType type, Number bound))) {
+    if (!(call.arguments().get(constantFirst ? 0 : 1) instanceof Term.Literal(_, Number bound))) {
       return false;
     }
-    boolean dateAgainstTime =
-        Logic.is(column, Expr.Form.CAST)
-            && column.arguments().getFirst().type().kind() == Kind.DATE
-            && type.kind() != Kind.DATE;
-    Estimate.Values values =
-        input.of(Logic.is(column, Expr.Form.CAST) ? column.arguments().getFirst() : column);
-    double value =
-        dateAgainstTime
-            ? bound.doubleValue() / Duration.ofDays(1).toMillis() / 1000
-            : bound.doubleValue();
-    double position = (value - values.min()) / (values.max() - values.min());
+    Estimate.Values values = input.of(column);
+    double position = (bound.doubleValue() - values.min()) / (values.max() - values.min());
     if (!Double.isFinite(position)) {
       return false;
     }
