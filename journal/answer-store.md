@@ -1,0 +1,53 @@
+# The answer store
+
+## The problem
+
+An answer must be paid for once, through the death of its owner and the loss of every disk, without the store on a
+call's path.
+
+## Shape
+
+- **One thread applies puts and look-ups in order.** A flight is created before its look-up and removed after its put is
+  queued. With a pool of threads, a look-up could miss an answer whose flight had just ended, and pay again.
+- **Segments hold many shards, sorted, with an index.** A file for each shard would be 1,024 writes a second. An owner
+  writes one a second for each model, and merges its small ones. A new owner reads only its ranges.
+- **What was loaded is noted in the same RocksDB**, which has no write-ahead log. A crash loses notes and answers
+  together, so a restarted node reloads exactly what it lost.
+- **A model's generation is a folder and a key prefix**, so that `CLEAR MODEL CACHE` really deletes.
+- **`model_cache = 'off'`** could have salted the key with the statement, but then its fresh answers would serve no one.
+  Each answer records its writer and time instead.
+
+## A warm copy against reloading
+
+Both were built. The warm copy (commit 11d09ce) has each worker follow, from the store, the shards that it would get if
+another went. 4 workers, 2.1 million answers, a directory store, one worker killed, then a query over 2,000 stored rows
+3 s later. One run each, on an overloaded machine.
+
+| | first query after the kill | next query | calls repeated | disk a worker | workers' CPU to fill |
+|---|---|---|---|---|---|
+| **reload on demand** | 502 ms | 124 ms | 0 | 59 MB | 134 s |
+| warm copy | 76 ms | 76 ms | 0 | 120 MB | 179 s |
+
+A lost owner's shards scatter over all the others, so each loads little: 175,000 answers here, and 46,000 for 40 million
+answers over 30 owners. The warm copy pays every night to save half a second after a failure, while the lost owner's
+permits are out for 5 s anyway. It was removed. With S3 and a month of segments the reload is slower, and that was not
+measured; look-ups wait 10 s for it at most.
+
+A bad night leaves a few answers behind. After one of 527,000 calls with two workers and a coordinator killed, a second
+run paid for 1,208 (0.2%).
+
+## Replay speed
+
+3 million rows, 4 workers, the same overloaded machine, in rows a second for each core used:
+
+| change | rows/s a core |
+|---|---|
+| first version | 49,000 |
+| fewer rows waiting at once, and a hot cache that admits a key on its second sighting | 71,000 |
+| no compression, and a hash index in each block | 69,000 |
+
+The first version let the asking window grow without end while answers were stored, and a quarter of the CPU went to the
+collector copying waiting rows. (The fix measured here weighted the stored answers' wait; the one kept lets only paid
+answers grow the window.) I was sure that LZ4 was the cost of a look-up, and it was not. Inserts were another matter:
+random keys miss the cache at each level of the default skip list, and a hashed write buffer took the store's thread
+from 12.0 s to 8.2 s over 40 s of the job.

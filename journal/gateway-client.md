@@ -1,0 +1,50 @@
+# The gateway client
+
+## The problem
+
+A permit cools from the moment its request is known to have arrived, and nothing may queue between permit and socket.
+The JDK's client failed calls past a stream cap, resent after REFUSED_STREAM unseen, and reports no arrival; OkHttp
+queues without bound. So the client is our own, on Netty's codecs. It has no queue: the dispatcher asks `ready()`, takes
+a permit, and writes.
+
+## Knowing that a request arrived
+
+- **HTTP/2:** a PING after the request's last DATA frame. The request joins the next PING when its write completes, not
+  when it is issued, because flow control can hold a body back and let a PING overtake it. One PING is open at a time.
+- **HTTP/1.1:** the plan was `TCP_INFO`'s count of unacknowledged packets. That count is also zero while data has not
+  left the host, which is just the case of a cut link, so the client asks `SIOCOUTQ` (unsent plus unacknowledged bytes)
+  instead. This was reasoned, not observed.
+
+I expected delayed acknowledgments (40 ms) to cost HTTP/1.1 about 4% of the quota. On loopback they did not: against the
+referee, 750,000 rows at 15,000 requests/s used 98.6% in steady state, with a busiest second of 14,985. A real network
+was not measured.
+
+An aborted stream keeps its permit until the PING or the connection's end, since its bytes may still be on their way.
+
+## Telling a bad row from an outage
+
+Attempts used up on 5xx fail a row, and a gateway that stays down fails the statement. From one row the two look alike.
+
+1. Counting every failure turns an outage of a few seconds into NULLs.
+2. Counting a failure only while other requests succeed leaves the last row of a job, if it always gets a 500, waiting
+   for ever: there are no other requests.
+3. Resending the last good request as a control would send a finished or cancelled statement's text.
+
+The code does 2, and when it lacks evidence sends a fixed probe. A lone row that always gets a 500 fails after 8 attempts
+and about 3 s. Evidence must come from a request that was *sent* after the row's last failed one, since answers from the
+40 s tail keep arriving well into an outage.
+
+The 10 s that an interactive statement waits are counted on the asking side. Shards move away from an owner that cannot
+connect, so in a full outage no one owner need see 10 s of it.
+
+## Quirks are learned, not configured
+
+No output-cap field works everywhere, and embedding batch limits differ. Model options were the obvious way. But
+`max_tokens` is refused with a clear error where it is wrong, whereas `max_completion_tokens` is silently ignored, so
+starting with the first and switching on that error is always right and needs no option. Batch limits and `ai_agg`'s
+chunk size shrink on the gateway's refusal in the same way.
+
+## A false alarm
+
+A test that retired HTTP/2 connections with GOAWAY lost requests, and I suspected the client. The fake service's codec was
+closing the whole connection on DATA for a stream that it had disowned. The client's GOAWAY test now uses raw frames.

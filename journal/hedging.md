@@ -1,0 +1,43 @@
+# Hedging
+
+## The problem
+
+One request in a hundred takes 20 to 40 s, so most `LIMIT 100` queries meet one, and every job ends with thousands. A
+hedge is a second bill, and under a `LIMIT` it must fit a cluster-wide slack.
+
+Owners find the stragglers, and the coordinator grants the hedges, in the reply to the report that carries the counts and
+budgets anyway. A `LIMIT 100` gives each of 30 owners about three calls, which is too few for a median or a cap of their
+own. The median is a geometric mean, because sums of logarithms can be added across nodes.
+
+## The trigger
+
+`lanternfish bench analysts --idle 50 --pause 10 --rows 20000`: 300 analysts, 8 workers, one run each, with the constant
+changed in a copy of the code. The machine was badly overloaded (load 50 to 110 on 32 cores), which inflates p99.
+
+| hedge after | queries | p50 | p99 | worst | extra calls |
+|---|---|---|---|---|---|
+| never | 565 | 28.4 s | 40.1 s | 41.8 s | 0 |
+| 2 x median | 1,183 | 1.09 s | 33.0 s | 41.0 s | 3.8% |
+| **3 x median** | 1,335 | 1.27 s | 5.0 s | 33.3 s | 1.3% |
+| 5 x median | 1,305 | 1.82 s | 4.7 s | 6.0 s | 1.1% |
+
+(Extra calls are from the short phase beside the job that follows, about 130 queries.) I expected the earlier trigger to
+be faster and dearer. Its p99 was far worse: 4% of ordinary requests take twice the median, and they used up the cap of
+10 before the real stragglers got a hedge. At 3 x median the same happened now and then, when the machine stalled.
+
+So there are now two tiers. Once the cap is used up, as many hedges again are allowed, but only for requests three times
+older still. On a quiet machine, before the second tier, 3 x median gave p99 1.79 s beside the job for 1.3% extra calls.
+
+## "Nothing left to send" is not "an empty queue"
+
+The first version hedged whenever a statement's queue at an owner was empty. A packed job of 8 million rows that was short
+of CPU had an empty queue much of the time. It stopped sending at 42 s and committed at 71 s, with its last stragglers
+unhedged; I put that down to hedges spent on the way, without seeing the counts. Now the queue must also have had no new
+input for 200 ms. The same job's last call then came 0.6 s before its commit, though on a quieter machine.
+
+## Budgets use the same reports
+
+A request reserves the most that it can cost, within a ceiling that the coordinator grants. Reservations are some 15
+times the usual bill, so near the end of a budget only a request or two fit at a time. At first a stuck owner waited for
+its next 200 ms report, and a test with a budget of 3,000 tokens took 24 s. Reporting as soon as a reservation is released
+took that test class from 44 s to 8 s.
