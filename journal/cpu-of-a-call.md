@@ -22,8 +22,8 @@ caches. Doing the same work in bursts bore that out.
 | change | effect |
 |---|---|
 | Send every 10 ms, not 3, and read a busy HTTP/2 connection only with the answer to its PING | calls loop from about 120 to 65 us a request |
-| Messages between nodes wait 100 ms, not 50; replies parsed as trees, not bound to records; a heap that G1 does not shrink | steady total from about 2.7 to 2.1 cores |
-| The call operator wakes every 100 ms, not 10; a hashed write buffer | to about 1.9 cores |
+| Messages between nodes wait 100 ms, not 50; replies parsed as trees, not bound to records; a heap that G1 does not shrink | steady total from about 2.5 to 2.1 cores |
+| The call operator wakes every 100 ms, not 10; a hashed write buffer | to about 1.8 cores |
 
 Waiting is relative to what is open: a lane flushes at once when it holds an eighth of its open asks, and a connection
 rests only above 128 streams, for a sixteenth of the latency at most. So a small query hardly waits. Steady quota use
