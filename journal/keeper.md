@@ -62,3 +62,11 @@ workers the loss of one and of the keeper raised the traffic from 2.3 to 2.7 MB/
 
 Certificates would need a set-up step, so TLS runs with a throw-away key and each side's proof of the secret covers the
 session's exported key material. A test puts a relay that opens the TLS between two nodes, and the proof fails.
+
+## Eighty processes on one machine
+
+At 50 requests/s, 80 worker processes on one overloaded 32-core machine used 97.2% of the quota with a busiest second of
+49, and no node was dropped by mistake. They took 18 s to join once there was a keeper. Nodes that were waiting to join
+asked 20 times a second whether answered or not; they now ask early only after an answer, and a second start took 9 s.
+The machine's load differed between the two, so that is no clean comparison. The keeper's thread then took 7% of a
+core for 80 idle workers, before most of its code was compiled.

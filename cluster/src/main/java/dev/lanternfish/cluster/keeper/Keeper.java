@@ -3,7 +3,9 @@ package dev.lanternfish.cluster.keeper;
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LEDGER_PERIOD;
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.protocol.Environment;
@@ -159,6 +161,13 @@ public final class Keeper {
                 lastFailure = environment.now();
               } else if (won) {
                 undecided = null;
+                long took = environment.now() - writeStarted;
+                if (took > HOLD - LEDGER_PERIOD - QUOTA_LEASE) {
+                  LOG.warn(
+                      "Ledger {} took {} ms to write; model calls pause if one takes 5 s",
+                      next.number(),
+                      took / MILLISECOND);
+                }
                 writer.adopt(next, writeStarted);
               } else {
                 resign();

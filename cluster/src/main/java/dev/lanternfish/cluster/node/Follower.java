@@ -99,6 +99,7 @@ final class Follower implements KeeperSearch.Listener {
 
   @Override
   public void onNewKeeper() {
+    lastContact = environment.now();
     beat();
   }
 
@@ -117,7 +118,8 @@ final class Follower implements KeeperSearch.Listener {
     }
     search.tick();
     warnIfAlone();
-    boolean waiting = search.hearsKeeper() && (!joined.isDone() || !awaitedCatalogs.isEmpty());
+    // Asking sooner only once answered keeps a crowd of starting nodes from swamping the keeper.
+    boolean waiting = lastAnswered == lastAsked && (!joined.isDone() || !awaitedCatalogs.isEmpty());
     if (environment.now() - lastAsked >= (waiting ? TICK : HEARTBEAT) - TICK / 2) {
       beat();
     }

@@ -77,7 +77,7 @@ final class Committers {
   private void commit(Node node, Catalog catalog) {
     String id = Integer.toString(++lastId);
     boolean alters = altering && world.time.chance(0.15);
-    Change alter = alters ? World.setQuota(newQuotas.get()) : Change.NONE;
+    Change alter = alters ? World.setQuota(World.GATEWAY, newQuotas.get()) : Change.NONE;
     try {
       long version =
           catalog

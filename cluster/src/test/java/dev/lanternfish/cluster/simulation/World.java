@@ -35,14 +35,14 @@ final class World {
     this.network = new Network(this);
     this.store = new Store(this);
     this.gateway = new ModelGateway(time);
-    new Catalog(store.truth()).commit(_ -> setQuota(quota));
+    new Catalog(store.truth()).commit(_ -> setQuota(GATEWAY, quota));
   }
 
-  static Change setQuota(Quota quota) {
+  static Change setQuota(String name, Quota quota) {
     URI url = URI.create("http://gateway.invalid/v1");
     return Change.NONE.put(
-        "gateway/" + GATEWAY,
-        new Gateway(GATEWAY, url, quota, null, Duration.ofMinutes(1), Gateway.Http.AUTO));
+        "gateway/" + name,
+        new Gateway(name, url, quota, null, Duration.ofMinutes(1), Gateway.Http.AUTO));
   }
 
   /** Runs a program on every node that is up, and at each start from now on. */
