@@ -60,8 +60,10 @@ public final class Exchanges {
       long inletId = bytes.readLong();
       if (message == Message.TAKEN || message == Message.CLOSED) {
         RemoteInlet inlet = inlets.get(inletId);
-        if (inlet != null) {
-          inlet.onReply(message);
+        if (inlet != null && message == Message.TAKEN) {
+          inlet.onTaken();
+        } else if (inlet != null) {
+          inlet.onReaderClosed();
         }
         return;
       }

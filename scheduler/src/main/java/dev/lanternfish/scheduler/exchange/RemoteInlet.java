@@ -32,6 +32,7 @@ public final class RemoteInlet implements Inlet {
   private final Signal roomMade = new Signal();
   private final CompletableFuture<Void> delivered = new CompletableFuture<>();
   private @Nullable Link link;
+  private CompletableFuture<?> linkAwaited = NOT_BLOCKED;
   private long unsentBytes;
   private long untakenBytes;
   private int writers;
@@ -102,25 +103,31 @@ public final class RemoteInlet implements Inlet {
     return abandoned;
   }
 
-  void onReply(Message reply) {
-    boolean empty;
+  void onTaken() {
     synchronized (this) {
-      if (reply == Message.CLOSED) {
-        abandoned = true;
-        unsent.clear();
-        memory.close();
-      } else {
-        untakenBytes -= untaken.remove();
-        sendWhatFits();
+      untakenBytes -= untaken.remove();
+    }
+    resume();
+  }
+
+  void onReaderClosed() {
+    synchronized (this) {
+      abandoned = true;
+      unsent.clear();
+      memory.close();
+    }
+    roomMade.fire();
+    delivered.complete(null);
+  }
+
+  private void resume() {
+    synchronized (this) {
+      sendWhatFits();
+      if (!unsent.isEmpty()) {
+        return;
       }
-      empty = unsent.isEmpty();
     }
-    if (empty) {
-      roomMade.fire();
-    }
-    if (abandoned) {
-      delivered.complete(null);
-    }
+    roomMade.fire();
   }
 
   void onClosed(Link closed) {
@@ -132,6 +139,13 @@ public final class RemoteInlet implements Inlet {
     delivered.completeExceptionally(new PeerLostException(target.peer(), "an exchange was cut"));
   }
 
+  private void awaitLink(Link full) {
+    if (linkAwaited.isDone()) {
+      linkAwaited = full.whenWritable();
+      linkAwaited.thenRunAsync(this::resume, Thread::startVirtualThread);
+    }
+  }
+
   private void sendWhatFits() {
     if (link == null || abandoned || delivered.isDone()) {
       return;
@@ -139,6 +153,11 @@ public final class RemoteInlet implements Inlet {
     while (!unsent.isEmpty()
         && untakenBytes < target.windowBytes()
         && untaken.size() < WINDOW_PAGES) {
+      // What a link queues is native memory, and hundreds of windows would be too much of it.
+      if (!link.isWritable()) {
+        awaitLink(link);
+        break;
+      }
       Slice page = unsent.remove();
       unsentBytes -= page.length();
       untakenBytes += page.length();
