@@ -5,10 +5,11 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
+import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One statement on one node, for as long as the node holds its lease. */
@@ -26,6 +27,9 @@ public final class Account {
     void end();
   }
 
+  /** A node that was frozen wakes to a lapsed lease and to replies that are paid for and unread. */
+  private static final long READ_BEFORE_LAPSE_MILLIS = 300;
+
   final long id = ThreadLocalRandom.current().nextLong();
   private final StatementContext statement;
   private final Accounts accounts;
@@ -36,7 +40,7 @@ public final class Account {
   private Reports.@Nullable Report acknowledged;
   private boolean ended;
 
-  Account(StatementContext statement, Accounts accounts, StatementLeases leases, Executor loop) {
+  Account(StatementContext statement, Accounts accounts, StatementLeases leases, EventLoop loop) {
     this.statement = statement;
     this.accounts = accounts;
     allowance = new Allowance(statement.models().budget());
@@ -51,7 +55,8 @@ public final class Account {
 
               @Override
               public void onEnded(StatementLeases.End end) {
-                loop.execute(() -> accounts.retire(Account.this));
+                long delay = end == StatementLeases.End.LAPSED ? READ_BEFORE_LAPSE_MILLIS : 0;
+                loop.schedule(() -> accounts.retire(Account.this), delay, TimeUnit.MILLISECONDS);
               }
             });
   }

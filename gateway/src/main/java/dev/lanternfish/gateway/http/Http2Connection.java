@@ -26,7 +26,6 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +56,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext context;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
-  private final List<Exchange> awaitingPing = new ArrayList<>();
-  private final List<Exchange> awaitingPong = new ArrayList<>();
+  private final Pings pings = new Pings();
   private Future<?> restEnd;
   private long restNanos;
-  private long pingNumber;
-  private long pingSentAt;
+
   private long unwrittenBytes;
   private long idleSince = System.nanoTime();
   private String closeCause = "the connection was closed";
@@ -140,7 +137,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             written -> {
               unwrittenBytes -= body.length;
               if (channel.isActive()) {
-                awaitingPing.add(exchange);
+                pings.written(exchange);
               } else {
                 exchange.arrive();
               }
@@ -152,7 +149,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
    * connection reads them together with the answer to its next PING, or after a short rest.
    */
   private void rest() {
-    if (streams.size() >= BUSY_STREAMS && awaitingPong.isEmpty() && channel.config().isAutoRead()) {
+    if (streams.size() >= BUSY_STREAMS && !pings.isOpen() && channel.config().isAutoRead()) {
       channel.config().setAutoRead(false);
       restEnd.cancel(false);
       restEnd =
@@ -174,22 +171,16 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     channel.flush();
   }
 
-  /** One PING is open at a time, since servers take a flood of them for an attack. */
-  private void ping() {
-    if (awaitingPong.isEmpty() && !awaitingPing.isEmpty()) {
-      awaitingPong.addAll(awaitingPing);
-      awaitingPing.clear();
-      pingSentAt = System.nanoTime();
-      codec.encoder().writePing(context, false, ++pingNumber, context.newPromise());
-      channel.flush();
-      channel.config().setAutoRead(true);
-    }
+  private void ping(long number) {
+    codec.encoder().writePing(context, false, number, context.newPromise());
+    channel.flush();
+    channel.config().setAutoRead(true);
   }
 
   @Override
   public boolean poll() {
-    ping();
-    return unwrittenBytes > 0 || !awaitingPing.isEmpty();
+    pings.sendIfDue(this::ping);
+    return unwrittenBytes > 0 || pings.isWanted();
   }
 
   @Override
@@ -199,7 +190,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public long silentNanos(long now) {
-    return awaitingPong.isEmpty() ? 0 : now - pingSentAt;
+    return pings.silentNanos(now);
   }
 
   @Override
@@ -220,10 +211,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void onPingAckRead(ChannelHandlerContext context, long number) {
-    if (number == pingNumber) {
-      awaitingPong.forEach(Exchange::arrive);
-      awaitingPong.clear();
-    }
+    pings.answered(number);
   }
 
   @Override
@@ -326,10 +314,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     public void channelInactive(ChannelHandlerContext context) {
       opened.tryFailure(new IOException("it did not speak HTTP/2: " + closeCause));
       pool.closed(Http2Connection.this);
-      awaitingPong.addAll(awaitingPing);
-      awaitingPong.forEach(Exchange::arrive);
-      awaitingPong.clear();
-      awaitingPing.clear();
+      pings.closed();
       List.copyOf(streams.values()).forEach(stream -> stream.exchange.fail(closeCause));
     }
   }
