@@ -1,0 +1,45 @@
+# Recovery: redo a piece, or replay everything
+
+Answers are stored, so lost work costs a scan and no calls. The question was how much to do again.
+
+## What a piece is
+
+A split would be the natural unit. But rows leave the call operator out of order, so a file for each split would stay
+open until that split's slowest call came back, and a month of tickets would make thousands of small files. So a piece is
+a whole task, with whatever splits it happened to take. Its list of files comes back in its last report, whole or not at
+all. A lost piece's splits go back to the front of the line, and a frozen worker that wakes has nobody to report to. To
+bound the loss, a piece takes no more splits once it is 60 s old and has 500,000 rows, and its successor starts while its
+stragglers wait.
+
+## Pieces against replay
+
+Every other plan is replayed from the start, so the same job can be run both ways by making `Layout.writesInPieces`
+false. `bench job --bad-night --submit --coordinators 2 --placement ALL_OPEN --quota 6000 --rows 900000 --seed 5`, at
+7ba21a2, one run each:
+
+| | Time (the limit is 105.1 s) | Lowest second after each of the four killed workers | Paid again |
+|---|---|---|---|
+| pieces | 115.7 s | 4,407; 3,968; 4,396; 4,962 | 0.66% |
+| replay | 128.5 s | 3,936; 1,838; 4,547; 2,767 | 0.92% |
+
+The machine was overloaded, and about 5 s of the gap is a slow start in the second run that has nothing to do with
+recovery. At this size replay is nearly good enough. But it repeats all the rows done so far at each loss, where a piece
+is bounded, so pieces stay.
+
+## What a bad night costs
+
+My guess was that the redone rows would be the cost. They hardly show. Most of it is quota: a dead owner's permits are
+out for about 6 s, because its last requests may still arrive. The rest was the window's reaction to a burst of stored
+answers, told in [call-operator.md](call-operator.md).
+
+## Smaller findings
+
+- A task that fails must never look finished. It sends no end on its exchanges, and a request for a split from a task
+  that was given up gets an error, never "no more".
+- Samples above temperature 0 first had random keys, so a redone piece would have paid for all of them again. They are
+  now keyed by file, split and position. Keying them by the row's content was rejected: equal rows on two workers would
+  share a sample.
+- A write failed the moment its only worker had drained, though a new statement would have waited 15 s. The test for
+  joining and draining found it (7ba21a2).
+- A restarted worker spent 1.5 s loading classes before its first row. Each node now writes and scans a small table in
+  memory as it starts.
