@@ -8,6 +8,7 @@ import dev.lanternfish.store.ObjectStore;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,11 +33,15 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private static final long CAP_CHECK_SECONDS = 10;
   private static final long EXPIRY_HOURS = 6;
   private static final long CLOSE_SECONDS = 5;
+  private static final Duration LOAD_ROUND = Duration.ofSeconds(10);
   private static final int LOOKUPS_PER_BATCH = 1024;
 
   /** A question that is answered on the loop. */
   public interface Lookup {
     CallKey key();
+
+    /** Whether its statement is large enough to wait for a long load. */
+    boolean isOneOfMany();
 
     void found(@Nullable Stored stored);
   }
@@ -118,13 +123,11 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   }
 
   private ShelfGate gate(Shelf shelf) {
-    SegmentLoader loader = new SegmentLoader(store, shelf);
     return new ShelfGate(
         loop,
+        LOAD_ROUND,
         () -> ownedShards.apply(shelf.gateway()),
-        shards ->
-            CompletableFuture.runAsync(
-                () -> loader.load(local, shards), Thread::startVirtualThread),
+        new SegmentLoader(store, local, shelf),
         lookup -> enqueue(shelf, lookup));
   }
 

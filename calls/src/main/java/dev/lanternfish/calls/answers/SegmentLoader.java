@@ -4,12 +4,14 @@ import dev.lanternfish.store.ObjectStore;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings one shelf's answers from the store to this node's disk, reading nothing twice. */
-final class SegmentLoader {
+final class SegmentLoader implements ShelfGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 3;
 
@@ -21,18 +23,31 @@ final class SegmentLoader {
   private record Read(Segment.Name name, BitSet taken, Optional<Segment.Contents> contents) {}
 
   private final ObjectStore store;
+  private final LocalAnswers local;
   private final Shelf shelf;
+  private final AtomicLong segmentsLoaded = new AtomicLong();
 
-  SegmentLoader(ObjectStore store, Shelf shelf) {
+  SegmentLoader(ObjectStore store, LocalAnswers local, Shelf shelf) {
+    this.local = local;
     this.store = store;
     this.shelf = shelf;
   }
 
-  /** Blocks. What cannot be read is left out, and tried again by the next load. */
-  synchronized void load(LocalAnswers local, BitSet shards) {
+  /** What cannot be read is left out, and tried again by the next load. */
+  @Override
+  public CompletableFuture<Void> load(BitSet shards) {
+    return CompletableFuture.runAsync(() -> loadAll(shards), Thread::startVirtualThread);
+  }
+
+  @Override
+  public long progress() {
+    return segmentsLoaded.get();
+  }
+
+  private synchronized void loadAll(BitSet shards) {
     try {
       for (int pass = 0; pass < PASSES; pass++) {
-        if (loadListed(local, shards)) {
+        if (loadListed(shards)) {
           return;
         }
       }
@@ -43,7 +58,7 @@ final class SegmentLoader {
   }
 
   /** The oldest first, so that a newer answer to the same request wins. */
-  private boolean loadListed(LocalAnswers local, BitSet shards) {
+  private boolean loadListed(BitSet shards) {
     long now = System.currentTimeMillis();
     List<Segment.Name> names =
         store.list(shelf.prefix()).stream()
@@ -55,7 +70,7 @@ final class SegmentLoader {
         .gather(
             Gatherers.mapConcurrent(
                 READS_AT_ONCE, name -> read(name, local.taken(shelf, name), shards, now)))
-        .map(read -> keep(local, read))
+        .map(this::keep)
         .reduce(true, Boolean::logicalAnd);
   }
 
@@ -69,11 +84,12 @@ final class SegmentLoader {
     }
   }
 
-  private boolean keep(LocalAnswers local, Read read) {
+  private boolean keep(Read read) {
     read.contents()
         .ifPresent(
             contents -> {
               local.put(contents.entries());
+              segmentsLoaded.incrementAndGet();
               read.taken().or(contents.exhausted());
               local.noteTaken(shelf, read.name(), read.taken());
             });

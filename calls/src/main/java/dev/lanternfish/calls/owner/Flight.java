@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flight implements AnswerStore.Lookup {
   private static final int OVERHEAD_BYTES = 256;
+  private static final int LARGE_STATEMENT_BYTES = 256 << 10;
 
   private enum State {
     LOOKING_UP,
@@ -69,6 +70,11 @@ final class Flight implements AnswerStore.Lookup {
   @Override
   public CallKey key() {
     return key;
+  }
+
+  @Override
+  public boolean isOneOfMany() {
+    return host.account.statement().job() || host.bytes() > LARGE_STATEMENT_BYTES;
   }
 
   byte[] text() {

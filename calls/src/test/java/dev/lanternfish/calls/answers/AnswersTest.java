@@ -24,7 +24,6 @@ class AnswersTest {
 
   private final Random random = new Random(1);
   private final WatchedStore store = new WatchedStore();
-  private final SegmentLoader loader = new SegmentLoader(store, SHELF);
   private LocalAnswers first;
   private LocalAnswers second;
   private SegmentWriter writer;
@@ -48,15 +47,15 @@ class AnswersTest {
     BitSet shards = new BitSet();
     IntStream.of(0, 3, 700, 1023).forEach(shards::set);
 
-    loader.load(second, shards);
-    loader.load(second, shards);
-    loader.load(first, shards);
+    load(second, shards);
+    load(second, shards);
+    load(first, shards);
 
     assertThat(kept(second, entries))
         .isNotEmpty()
         .isEqualTo(entries.stream().filter(entry -> shards.get(entry.key().shard())).toList());
     assertThat(store.opened).isEqualTo(1);
-    loader.load(second, Segment.allShards());
+    load(second, Segment.allShards());
     assertThat(kept(second, entries)).isEqualTo(entries);
   }
 
@@ -67,7 +66,7 @@ class AnswersTest {
       entries.addAll(upload(entries(2, NOW + i, NOW + DAY)));
     }
     assertThat(store.list(Shelf.ROOT)).hasSizeLessThan(20);
-    loader.load(second, Segment.allShards());
+    load(second, Segment.allShards());
     assertThat(kept(second, entries)).isEqualTo(entries);
 
     writer.deleteExpired(NOW + DAY - 1);
@@ -83,7 +82,7 @@ class AnswersTest {
     store.down = false;
     writer.upload();
 
-    loader.load(second, Segment.allShards());
+    load(second, Segment.allShards());
     assertThat(kept(second, entries)).isEqualTo(entries);
   }
 
@@ -96,7 +95,7 @@ class AnswersTest {
     store.put(key, bytes);
     List<Entry> good = upload(entries(10, NOW + 1, NOW + DAY));
 
-    loader.load(second, Segment.allShards());
+    load(second, Segment.allShards());
 
     assertThat(second.get(List.of(LocalAnswers.key(SHELF, damaged.getFirst().key()))))
         .containsOnlyNulls();
@@ -119,6 +118,10 @@ class AnswersTest {
     first.trim(NOW + DAY + 28);
     assertThat(kept(first, batches.get(28))).isEmpty();
     assertThat(kept(first, batches.get(29))).hasSize(1000);
+  }
+
+  private void load(LocalAnswers local, BitSet shards) {
+    new SegmentLoader(store, local, SHELF).load(shards).join();
   }
 
   private List<Entry> upload(List<Entry> entries) {
