@@ -74,3 +74,9 @@ DROP SCHEMA sales;
 DROP SCHEMA sales CASCADE;
 DROP TABLE IF EXISTS sales.purchases;
 DROP TABLE pg_class;
+
+CREATE TABLE public.typed (a timestamp(3), b time(0), c numeric(5, -1), d char(2)[], e interval(2));
+SELECT attname, atttypmod, format_type(atttypid, atttypmod) FROM pg_attribute
+WHERE attrelid = to_regclass('typed') AND attnum > 0 ORDER BY attnum;
+SELECT has_table_privilege('typed', 'select, insert'), has_table_privilege('typed'::regclass, 'DELETE');
+SELECT pg_relation_size('typed'), pg_size_pretty(10240::bigint);

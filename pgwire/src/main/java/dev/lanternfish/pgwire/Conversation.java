@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr.Constant;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.expr.format.BinaryFormat;
 import dev.lanternfish.expr.format.TextFormat;
 import io.netty.buffer.ByteBuf;
@@ -114,8 +115,10 @@ final class Conversation {
   }
 
   private static SqlType type(int oid) {
-    return WireTypes.ofOid(oid)
-        .orElseThrow(() -> SqlException.unsupported("the parameter type with OID " + oid));
+    return oid == 0
+        ? SqlType.UNKNOWN
+        : TypeNames.byOid(oid)
+            .orElseThrow(() -> SqlException.unsupported("the parameter type with OID " + oid));
   }
 
   private void bind(Message message) {

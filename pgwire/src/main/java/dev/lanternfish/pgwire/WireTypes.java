@@ -2,29 +2,14 @@ package dev.lanternfish.pgwire;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
 
 /** How PostgreSQL's protocol and catalog describe a type. */
 public final class WireTypes {
   private static final int MODIFIER_OFFSET = 4;
-  private static final Map<Integer, SqlType> BY_OID = new HashMap<>();
-
-  static {
-    BY_OID.put(0, SqlType.UNKNOWN);
-    for (Kind kind : EnumSet.complementOf(EnumSet.of(Kind.ARRAY))) {
-      BY_OID.put(kind.oid(), SqlType.of(kind));
-      BY_OID.putIfAbsent(kind.arrayOid(), SqlType.arrayOf(SqlType.of(kind)));
-    }
-  }
+  private static final int SCALE_MASK = 0x7ff;
+  private static final int ALL_INTERVAL_FIELDS = 0x7fff << 16;
 
   private WireTypes() {}
-
-  public static Optional<SqlType> ofOid(int oid) {
-    return Optional.ofNullable(BY_OID.get(oid));
-  }
 
   /** The type's {@code typlen}: its width in bytes, or -1 if that varies. */
   public static int length(SqlType type) {
@@ -47,7 +32,11 @@ public final class WireTypes {
     if (type.precision() == SqlType.UNBOUNDED) {
       return -1;
     }
-    return MODIFIER_OFFSET
-        + (type.kind() == Kind.NUMERIC ? type.precision() << 16 | type.scale() : type.precision());
+    return switch (type.kind()) {
+      case NUMERIC -> MODIFIER_OFFSET + (type.precision() << 16 | type.scale() & SCALE_MASK);
+      case VARCHAR, CHAR -> MODIFIER_OFFSET + type.precision();
+      case INTERVAL -> ALL_INTERVAL_FIELDS | type.precision();
+      default -> type.precision();
+    };
   }
 }

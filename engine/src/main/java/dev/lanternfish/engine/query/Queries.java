@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
+  private static final int BULK_ROWS = 1000;
+
   private final Scope scope;
 
   public Queries(Scope scope) {
@@ -125,6 +127,8 @@ public final class Queries {
             .start(plan.plan(), scope.context(), rows, scope.caller()::isFresh);
     activity.attach(plan, execution);
     return new RowStream() {
+      private boolean paced;
+
       @Override
       public @Nullable Page next() {
         Page page = execution.nextPage();
@@ -136,7 +140,11 @@ public final class Queries {
 
       @Override
       public void want(long totalRows) {
-        execution.want(totalRows);
+        // Pacing also narrows the exchanges, which would only slow a bulk read of plain rows.
+        paced = paced || totalRows < BULK_ROWS || !plan.plan().callSites().isEmpty();
+        if (paced) {
+          execution.want(totalRows);
+        }
       }
     };
   }

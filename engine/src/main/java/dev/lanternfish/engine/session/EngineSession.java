@@ -267,8 +267,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public void closePortals() {
-    portals.close(null);
+  public long portalsMade() {
+    return portals.added();
+  }
+
+  @Override
+  public void closePortalsAfter(long made) {
+    portals.removeAfter(made);
   }
 
   Scope startStatement(Activity activity, List<Expr.Constant> parameters) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.HashMap;
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class Registry<T> {
   private static final int MAX_ENTRIES = 10_000;
 
+  private record Numbered<T>(long number, T value) {}
+
   private final String noun;
   private final SqlState missing;
   private final SqlState duplicate;
   private final Consumer<T> onRemoval;
-  private final Map<String, T> entries = new HashMap<>();
+  private final Map<String, Numbered<T>> entries = new HashMap<>();
+  private long added;
 
   Registry(String noun, SqlState missing, SqlState duplicate, Consumer<T> onRemoval) {
     this.noun = noun;
@@ -35,28 +39,38 @@ final class Registry<T> {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can have at most " + MAX_ENTRIES + " " + noun + "s");
     }
-    entries.put(name, entry);
+    entries.put(name, new Numbered<>(++added, entry));
+  }
+
+  long added() {
+    return added;
+  }
+
+  /** Removes what came after {@link #added} gave this count. */
+  void removeAfter(long count) {
+    List.copyOf(Maps.filterValues(entries, entry -> entry.number() > count).keySet())
+        .forEach(this::remove);
   }
 
   T get(String name) {
-    T entry = entries.get(name);
+    Numbered<T> entry = entries.get(name);
     if (entry == null) {
       throw new SqlException(missing, noun + " \"" + name + "\" does not exist");
     }
-    return entry;
+    return entry.value();
   }
 
   void remove(String name) {
-    T entry = entries.remove(name);
+    Numbered<T> entry = entries.remove(name);
     if (entry != null) {
-      onRemoval.accept(entry);
+      onRemoval.accept(entry.value());
     }
   }
 
   /** Removes one entry, which must exist, or with null all of them. */
   void close(@Nullable String name) {
     if (name == null) {
-      List.copyOf(entries.keySet()).forEach(this::remove);
+      removeAfter(0);
     } else {
       get(name);
       remove(name);

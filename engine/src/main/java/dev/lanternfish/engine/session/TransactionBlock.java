@@ -23,14 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class TransactionBlock {
   private static final int MAX_SAVEPOINTS = 10_000;
 
-  private record Savepoint(String name, Work.Mark work, SessionSettings settings) {}
+  private record Savepoint(String name, Work.Mark work, SessionSettings settings, long portals) {}
 
   /** What the block needs from its session. */
   interface Host {
     /** Throws if the client has gone or cancelled. It runs just before the commit point. */
     void checkMayCommit();
 
-    void closePortals();
+    /** Counts the portals that the session has made. */
+    long portalsMade();
+
+    /** Closes all but the first so many that were made. */
+    void closePortalsAfter(long made);
 
     void notice(Notice notice);
   }
@@ -212,7 +216,7 @@ final class TransactionBlock {
   }
 
   private void end() {
-    host.closePortals();
+    host.closePortalsAfter(0);
     closeWork();
     savepoints.clear();
     settingsAtStart = settings;
@@ -263,13 +267,14 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
     }
-    savepoints.add(new Savepoint(name, work().mark(), settings));
+    savepoints.add(new Savepoint(name, work().mark(), settings, host.portalsMade()));
   }
 
   private void rollBackTo(int index) {
     Savepoint savepoint = savepoints.get(index);
     requireNonNull(work).rollbackTo(savepoint.work());
     settings = savepoint.settings();
+    host.closePortalsAfter(savepoint.portals());
     savepoints.subList(index + 1, savepoints.size()).clear();
     status = Status.IN_TRANSACTION;
   }

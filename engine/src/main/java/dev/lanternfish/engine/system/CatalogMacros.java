@@ -16,6 +16,8 @@ final class CatalogMacros {
   private static final SqlType INTEGER = SqlType.INTEGER;
   private static final SqlType BOOLEAN = SqlType.BOOLEAN;
   private static final String FOLDED = "CASE WHEN strpos($1, '\"') > 0 THEN $1 ELSE lower($1) END";
+  private static final String RELATION_OID =
+      "(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")";
   private static final Map<String, CatalogFunction> BY_SIGNATURE = new HashMap<>();
 
   static {
@@ -34,23 +36,17 @@ final class CatalogMacros {
     define(
         "pg_relation_size pg_table_size pg_total_relation_size",
         SqlType.BIGINT,
-        ofRelation("bytes"),
-        OID);
-    define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID);
-    define("pg_get_viewdef", TEXT, ofRelation("view_sql"), OID, BOOLEAN);
-    define(
-        "to_regclass",
-        TEXT,
-        "(SELECT r.name FROM system.relations r JOIN system.relation_spellings s USING (oid) WHERE s.spelling = "
-            + FOLDED
-            + ")",
+        ofNamedRelation("bytes"),
         TEXT);
+    define("pg_get_viewdef", TEXT, ofNamedRelation("view_sql"), TEXT);
+    define("pg_get_viewdef", TEXT, ofNamedRelation("view_sql"), TEXT, BOOLEAN);
+    define("to_regclass", OID, RELATION_OID, TEXT);
+    define("regclassin", OID, orMissing(RELATION_OID, Keyspace.RELATIONS), TEXT);
     define(
-        "regclassin",
-        OID,
-        orMissing(
-            "(SELECT oid FROM system.relation_spellings WHERE spelling = " + FOLDED + ")",
-            Keyspace.RELATIONS),
+        "has_table_privilege",
+        BOOLEAN,
+        ofNamedRelation("privileges") + " && regexp_split_to_array(upper($2), ' *, *')",
+        TEXT,
         TEXT);
     define(
         "regnamespacein",
@@ -112,6 +108,11 @@ final class CatalogMacros {
 
   private static String ofRelation(String column) {
     return "(SELECT " + column + " FROM system.relations WHERE oid = $1)";
+  }
+
+  /** For a relation given by its name or its oid. */
+  private static String ofNamedRelation(String column) {
+    return "(SELECT " + column + " FROM system.relations WHERE oid = $1::regclass)";
   }
 
   private static String comment(String column) {

@@ -1,18 +1,18 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
 import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +34,7 @@ final class InformationSchema {
   }
 
   private static List<RelationInfo> accessible(Scope scope) {
-    Principal user = scope.principal();
-    return RelationInfo.where(
-        scope,
-        relation ->
-            Arrays.stream(Privilege.values()).anyMatch(any -> user.may(any, relation.access())));
+    return RelationInfo.where(scope, relation -> !relation.privileges().isEmpty());
   }
 
   /** A table whose first three columns name a relation. */
@@ -153,7 +149,7 @@ final class InformationSchema {
   private static @Nullable Integer fractionalDigits(SqlType type) {
     return switch (type.kind()) {
       case DATE -> 0;
-      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> 6;
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> requireNonNullElse(bound(type), 6);
       default -> null;
     };
   }

@@ -1,9 +1,12 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.expr.Category;
 import dev.lanternfish.pgwire.WireTypes;
 import java.util.EnumSet;
 import java.util.List;
@@ -52,7 +55,7 @@ final class PgTypes {
   }
 
   static boolean isString(SqlType type) {
-    return category(type).equals("S");
+    return Category.of(type) == Category.STRING;
   }
 
   static int collation(SqlType type) {
@@ -63,38 +66,42 @@ final class PgTypes {
 
   /** A SQL expression for {@code format_type}, over expressions for its two arguments. */
   static String formatSql(String oid, String modifier) {
-    StringBuilder sql = new StringBuilder("CASE ").append(oid).append("::bigint");
-    for (SqlType type : ALL) {
-      Kind kind = type.kind() == Kind.ARRAY ? type.elementType().kind() : type.kind();
-      String digits =
-          switch (kind) {
-            case NUMERIC -> "((%1$s - 4) / 65536)::text || ',' || ((%1$s - 4) %% 65536)::text";
-            case VARCHAR, CHAR -> "(%1$s - 4)::text";
-            default -> null;
-          };
-      sql.append(" WHEN %d THEN '%s".formatted(type.oid(), kind.sqlName()));
-      if (digits != null) {
-        sql.append(
-            ("' || CASE WHEN %1$s >= 4 THEN '(' || " + digits + " || ')' ELSE '' END || '")
-                .formatted(modifier));
-      }
-      sql.append(type.kind() == Kind.ARRAY ? "[]'" : "'");
+    return ALL.stream()
+        .map(type -> " WHEN " + type.oid() + " THEN " + nameSql(type).replace("$M", modifier))
+        .collect(
+            joining(
+                "",
+                "CASE " + oid + "::bigint",
+                " WHEN 0 THEN '-' ELSE CASE WHEN " + oid + " IS NOT NULL THEN '???' END END"));
+  }
+
+  /** Undoes {@link WireTypes#modifier}, for which {@code $M} stands. */
+  private static String nameSql(SqlType type) {
+    if (type.kind() == Kind.ARRAY) {
+      return nameSql(type.elementType()) + " || '[]'";
     }
-    return sql.append(" WHEN 0 THEN '-' ELSE CASE WHEN ")
-        .append(oid)
-        .append(" IS NOT NULL THEN '???' END END")
-        .toString();
+    String name = type.kind().sqlName();
+    String digits =
+        switch (type.kind()) {
+          case NUMERIC ->
+              "(($M - 4) / 65536)::text || ',' || (($M - 4 + 1024) % 2048 - 1024)::text";
+          case VARCHAR, CHAR -> "($M - 4)::text";
+          case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> "($M % 65536)::text";
+          default -> null;
+        };
+    // The parentheses go before "with time zone".
+    int end = name.contains(" with") ? name.indexOf(" with") : name.length();
+    return digits == null
+        ? "'" + name + "'"
+        : "'%s' || CASE WHEN $M >= 0 THEN '(' || %s || ')' ELSE '' END || '%s'"
+            .formatted(name.substring(0, end), digits, name.substring(end));
   }
 
   private static String category(SqlType type) {
-    return switch (type.kind()) {
-      case ARRAY -> "A";
-      case BOOLEAN -> "B";
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case SMALLINT, INTEGER, BIGINT, OID, REAL, DOUBLE, NUMERIC -> "N";
-      case TEXT, VARCHAR, CHAR, NAME -> "S";
-      case INTERVAL -> "T";
-      default -> "U";
+    return switch (Category.of(type)) {
+      case OTHER -> "U";
+      case UNKNOWN -> "X";
+      case Category named -> named.name().substring(0, 1);
     };
   }
 }

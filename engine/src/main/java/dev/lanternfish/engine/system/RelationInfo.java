@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
@@ -15,6 +16,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,16 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
         ? Access.ownedBy(Bootstrap.ADMINISTRATOR)
             .grant(Access.PUBLIC, Set.of(AccessStatement.Privilege.SELECT))
         : entry.access();
+  }
+
+  /** What the statement's user may do with it. */
+  List<String> privileges() {
+    Principal user = scope.principal();
+    return EnumSet.range(AccessStatement.Privilege.SELECT, AccessStatement.Privilege.TRUNCATE)
+        .stream()
+        .filter(each -> user.may(each, access()))
+        .map(Enum::name)
+        .toList();
   }
 
   boolean isView() {

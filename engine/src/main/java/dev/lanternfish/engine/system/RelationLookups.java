@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ final class RelationLookups {
             .bigint(
                 "files",
                 named -> named.relation().stored().map(table -> table.files().size()).orElse(null))
+            .column(
+                "privileges", SqlType.arrayOf(SqlType.TEXT), named -> named.relation().privileges())
             .text("view_sql", named -> named.relation().viewSql()),
         new BuiltInTable<>(BuiltInTables.SYSTEM, "relation_spellings", RelationLookups::spellings)
             .text("spelling", Map.Entry::getKey)

@@ -8,7 +8,6 @@ import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Category;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
-import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 
 /**
@@ -29,7 +28,7 @@ final class CastBinder {
       Term operand = scope.bind(cast.operand());
       return Category.of(operand.type()) == Category.NUMBER
           ? explicit(operand, SqlType.OID)
-          : scope.findings().nested(() -> convert(cast.type(), "in", operand));
+          : scope.findings().nested(() -> convert(cast.type().name(), "in", operand));
     }
     SqlType type = cast.type().resolve();
     if (cast.operand() instanceof Expression.ArrayOf array && type.kind() == Kind.ARRAY) {
@@ -44,17 +43,23 @@ final class CastBinder {
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }
 
-  /** The term, or if it was written as a cast to a type such as regclass, the object's name. */
+  /**
+   * The term, or if it is a cast to a type such as regclass or a to_regclass, the object's name.
+   */
   Term printed(Expression written, Term term) {
-    return written instanceof Expression.Cast cast && cast.type().isObjectName()
-        ? convert(cast.type(), "out", term)
-        : term;
+    return switch (written) {
+      case Expression.Cast cast when cast.type().isObjectName() ->
+          convert(cast.type().name(), "out", term);
+      case Expression.Call call when call.function().name().startsWith("to_reg") ->
+          convert(call.function().name().substring("to_".length()), "out", term);
+      default -> term;
+    };
   }
 
-  private Term convert(TypeName type, String direction, Term operand) {
+  private Term convert(String type, String direction, Term operand) {
     return new CatalogCallBinder(scope)
-        .bind(type.name() + direction, List.of(operand))
-        .orElseThrow(() -> SqlException.unsupported("type " + type.name()));
+        .bind(type + direction, List.of(operand))
+        .orElseThrow(() -> SqlException.unsupported("type " + type));
   }
 
   private Term explicit(Term term, SqlType type) {
