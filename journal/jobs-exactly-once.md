@@ -45,3 +45,7 @@ make `RESUME` useless for the commonest failure, a wrong key or URL.
 
 Budgets count all runs, since a job is one statement. The figures are saved every 5 s and travel with each claim. Saving
 them before they are spent would close the remaining gap, at the price of a catalog commit on the path of the calls.
+
+The pinned version was first rebuilt by undoing log entries, one read each. A running job and its user's spending add
+about 1,400 entries an hour, so a takeover after eight hours would have waited for 11,000 reads of the store. No test ran
+long enough to show it; it was found by reading. `SUBMIT` now stores a whole copy of the catalog at that version.

@@ -79,4 +79,4 @@ CREATE TABLE public.typed (a timestamp(3), b time(0), c numeric(5, -1), d char(2
 SELECT attname, atttypmod, format_type(atttypid, atttypmod) FROM pg_attribute
 WHERE attrelid = to_regclass('typed') AND attnum > 0 ORDER BY attnum;
 SELECT has_table_privilege('typed', 'select, insert'), has_table_privilege('typed'::regclass, 'DELETE');
-SELECT pg_relation_size('typed'), pg_size_pretty(10240::bigint);
+SELECT pg_relation_size('typed'), pg_size_pretty(10240::bigint), pg_size_pretty(50000000000);

@@ -44,7 +44,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration LIMIT_INTERVAL = Duration.ofMillis(200);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
   private final Services services;
   private final Jobs jobs;

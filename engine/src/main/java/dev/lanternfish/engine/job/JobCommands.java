@@ -78,6 +78,7 @@ public final class JobCommands {
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
       JobDefinition definition = check(statement, trial);
+      store.bookmark(definition.catalogVersion());
       var job =
           new JobEntry(
               name,

@@ -67,8 +67,6 @@ final class CatalogMacros {
     define("obj_description", TEXT, comment("0"), OID, TEXT);
     define("col_description", TEXT, comment("$2"), OID, INTEGER);
 
-    define("pg_size_pretty", TEXT, prettySize(), SqlType.BIGINT);
-
     // The catalog's columns of type regproc hold the function's name.
     define("regprocin regprocout", TEXT, "regexp_replace($1, '^pg_catalog[.]', '')", TEXT);
 
@@ -112,7 +110,10 @@ final class CatalogMacros {
 
   /** For a relation given by its name or its oid. */
   private static String ofNamedRelation(String column) {
-    return "(SELECT " + column + " FROM system.relations WHERE oid = $1::regclass)";
+    return """
+        CASE WHEN $1::regclass IS NOT NULL THEN (SELECT %s FROM system.relations
+        JOIN system.relation_spellings USING (oid) WHERE spelling = %s) END"""
+        .formatted(column, FOLDED);
   }
 
   private static String comment(String column) {
@@ -129,17 +130,5 @@ final class CatalogMacros {
         CASE WHEN $1 ~ '^[0-9]+$' THEN $1::oid WHEN $1 IS NOT NULL
         THEN coalesce(%s, raise_error('%s', '%s "' || $1 || '" does not exist')::oid) END"""
         .formatted(lookup, kind.missing().code(), kind.noun());
-  }
-
-  /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
-  private static String prettySize() {
-    var sql = new StringBuilder("CASE");
-    long size = 1;
-    for (String unit : List.of("bytes", "kB", "MB", "GB", "TB")) {
-      String figure = "round($1::numeric / " + size + ")";
-      sql.append(" WHEN abs(%1$s) < 10240 THEN %1$s::text || ' %2$s'".formatted(figure, unit));
-      size *= 1024;
-    }
-    return sql + " ELSE round($1::numeric / " + size + ")::text || ' PB' END";
   }
 }

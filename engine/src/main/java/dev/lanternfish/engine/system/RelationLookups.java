@@ -17,6 +17,7 @@ final class RelationLookups {
       List<String> all = new ArrayList<>(visible ? names : List.of());
       spellingsOf(relation.schema())
           .forEach(schema -> names.forEach(name -> all.add(schema + "." + name)));
+      all.add(Integer.toString(relation.oid()));
       return all;
     }
   }

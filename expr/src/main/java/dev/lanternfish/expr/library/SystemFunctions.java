@@ -1,10 +1,13 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.expr.function.Library;
+import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 
 /** Functions about the statement itself. */
@@ -20,6 +23,7 @@ final class SystemFunctions {
         .add("pg_typeof(any) text", row -> row.type(0).unbounded().toString())
         .seesNulls()
         .neverFails();
+    library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0))).neverFails();
     // Volatile, so that it is never folded. Its call may declare any type, since it returns
     // nothing.
     library
@@ -34,5 +38,16 @@ final class SystemFunctions {
               throw new SqlException(state, row.text(1));
             })
         .with(Volatility.VOLATILE);
+  }
+
+  /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
+  private static String prettySize(long bytes) {
+    List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+    for (int unit = 0; ; unit++) {
+      long figure = LongMath.divide(bytes, 1L << 10 * unit, RoundingMode.HALF_UP);
+      if ((-10_240 < figure && figure < 10_240) || unit == units.size() - 1) {
+        return figure + " " + units.get(unit);
+      }
+    }
   }
 }

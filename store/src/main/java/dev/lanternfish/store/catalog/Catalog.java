@@ -78,8 +78,23 @@ public final class Catalog {
     return requireNonNull(newest.get());
   }
 
-  /** The catalog as it stood at an earlier version. Costs a read for each commit since. */
+  /** Stores a whole copy of a version, so that {@link #snapshotAt} finds it in one read. */
+  public void bookmark(long version) {
+    log.bookmark(walkBackTo(version));
+  }
+
+  public void deleteBookmarksBefore(long version) {
+    log.deleteBookmarksBefore(version);
+  }
+
+  /**
+   * The catalog at an earlier version. Without a bookmark, it costs a read for each commit since.
+   */
   public CatalogSnapshot snapshotAt(long version) {
+    return log.bookmarked(version).orElseGet(() -> walkBackTo(version));
+  }
+
+  private CatalogSnapshot walkBackTo(long version) {
     CatalogSnapshot current = snapshot();
     while (current.version() > version) {
       current = before(current);

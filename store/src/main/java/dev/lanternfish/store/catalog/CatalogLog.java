@@ -24,6 +24,7 @@ final class CatalogLog {
   private static final int FORMAT = 1;
   private static final String ENTRIES = "catalog/log/";
   private static final String CHECKPOINTS = "catalog/checkpoints/";
+  private static final String BOOKMARKS = "catalog/bookmarks/";
   private static final int CHECKPOINTS_KEPT = 3;
 
   /** One key's change. What it replaced is kept, so that earlier versions can be rebuilt. */
@@ -60,7 +61,11 @@ final class CatalogLog {
     }
   }
 
-  record Checkpoint(int format, long version, SortedMap<String, Versioned> entries) {}
+  record Checkpoint(int format, long version, SortedMap<String, Versioned> entries) {
+    CatalogSnapshot snapshot() {
+      return new CatalogSnapshot(version, entries);
+    }
+  }
 
   private final ObjectStore store;
 
@@ -84,19 +89,38 @@ final class CatalogLog {
     for (ObjectStore.Listed listed : store.list(CHECKPOINTS).reversed()) {
       Optional<Checkpoint> found = read(listed.key(), Checkpoint.class);
       if (found.isPresent()) {
-        return new CatalogSnapshot(found.get().version(), found.get().entries());
+        return found.get().snapshot();
       }
     }
     return CatalogSnapshot.EMPTY;
   }
 
   void checkpoint(CatalogSnapshot snapshot) {
-    store.put(
-        key(CHECKPOINTS, snapshot.version()),
-        Json.write(new Checkpoint(FORMAT, snapshot.version(), snapshot.entries())));
+    write(CHECKPOINTS, snapshot);
     store.list(CHECKPOINTS).reversed().stream()
         .skip(CHECKPOINTS_KEPT)
         .forEach(old -> store.delete(old.key()));
+  }
+
+  void bookmark(CatalogSnapshot snapshot) {
+    write(BOOKMARKS, snapshot);
+  }
+
+  Optional<CatalogSnapshot> bookmarked(long version) {
+    return read(key(BOOKMARKS, version), Checkpoint.class).map(Checkpoint::snapshot);
+  }
+
+  void deleteBookmarksBefore(long version) {
+    store.list(BOOKMARKS).stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> key.compareTo(key(BOOKMARKS, version)) < 0)
+        .forEach(store::delete);
+  }
+
+  private void write(String folder, CatalogSnapshot snapshot) {
+    store.put(
+        key(folder, snapshot.version()),
+        Json.write(new Checkpoint(FORMAT, snapshot.version(), snapshot.entries())));
   }
 
   private <T> Optional<T> read(String key, Class<T> type) {

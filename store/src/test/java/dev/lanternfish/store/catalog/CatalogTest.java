@@ -187,4 +187,19 @@ class CatalogTest {
     store.put("catalog/log/00000000000000000001.json", "{\"format\": 2}".getBytes(UTF_8));
     assertCommitFails(SqlState.FEATURE_NOT_SUPPORTED);
   }
+
+  @Test
+  void aBookmarkedVersionIsReadWithoutTheEntriesSince() {
+    InMemoryStore own = new InMemoryStore();
+    Catalog writer = new Catalog(own);
+    writer.commit(_ -> Change.NONE.put("key", 1));
+    writer.commit(_ -> Change.NONE.put("key", 2));
+    writer.bookmark(1);
+    own.list("catalog/log/").forEach(entry -> own.delete(entry.key()));
+
+    writer.deleteBookmarksBefore(1);
+    assertThat(writer.snapshotAt(1).get("key", Integer.class)).contains(1);
+    writer.deleteBookmarksBefore(2);
+    assertThat(own.list("catalog/bookmarks/")).isEmpty();
+  }
 }
