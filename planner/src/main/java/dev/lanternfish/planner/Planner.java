@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.StatisticsSource;
 import dev.lanternfish.planner.explain.CallEstimator;
@@ -119,6 +120,7 @@ public final class Planner {
         prune,
         SplitDistinctAggregates::apply,
         rel -> OrderJoins.apply(rel, estimator),
+        SkipUnjoinedGroups::apply,
         // The calls take their places last, so no other rule can move work above them.
         rel -> DeferCalls.apply(rel, readInPart, estimator),
         PushDownFilters::apply,

@@ -173,6 +173,13 @@ public final class Rels {
     };
   }
 
+  /** Whether two runs give the same rows. */
+  public static boolean isRepeatable(Rel rel) {
+    return !anyTerm(rel, Terms::isVolatile)
+        && nodes(rel).stream()
+            .noneMatch(node -> node instanceof Rel.Limit || node instanceof Rel.Window);
+  }
+
   public static boolean hasExactlyOneRow(Rel rel) {
     return switch (rel) {
       case Rel.Rows rows -> rows.rows().size() == 1;

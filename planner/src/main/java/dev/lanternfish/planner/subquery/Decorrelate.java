@@ -104,7 +104,7 @@ public record Decorrelate(Estimator estimator) {
 
   private boolean wantsFewGroups(Rel.Join join) {
     Rel keys = Domain.source(join);
-    if (!Domain.isRepeatable(keys)) {
+    if (!Rels.isRepeatable(keys)) {
       return false;
     }
     double tableRows =

@@ -148,13 +148,6 @@ final class Domain {
     }
   }
 
-  /** Whether two runs give the same rows as it stands. */
-  static boolean isRepeatable(Rel rel) {
-    return !Rels.anyTerm(rel, Terms::isVolatile)
-        && Rels.nodes(rel).stream()
-            .noneMatch(node -> node instanceof Rel.Limit || node instanceof Rel.Window);
-  }
-
   /**
    * Makes LIMITs and window functions pick the same rows on each run, by ordering ties on all
    * columns.

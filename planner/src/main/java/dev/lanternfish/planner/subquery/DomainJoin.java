@@ -37,7 +37,7 @@ public final class DomainJoin {
 
   public static Rel apply(Rel.Join lateral) {
     Rel left =
-        Domain.isRepeatable(Domain.source(lateral))
+        Rels.isRepeatable(Domain.source(lateral))
             ? lateral.left()
             : Domain.withTiesBroken(lateral.left());
     Rel.Join join = Rels.rejoin(lateral, left, lateral.right(), List.of(lateral.condition()));
