@@ -74,9 +74,10 @@ public final class FaultCheck {
     try (client) {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
       recorder.note("the load begins");
-      try (var _ = new Load(client, gateway, limits.quota())) {
+      try (Load load = new Load(client, gateway, limits.quota())) {
         faults.inflict(recorder::note);
         recorder.note("the faults are over");
+        load.finish();
       }
       awaitRecovery();
       recorder.beginCalm();

@@ -7,7 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** All the clients at once, until this is closed and each has finished what it had begun. */
+/** All the clients at once. */
 final class Load implements AutoCloseable {
   /** A job has this many seconds of the quota to do. */
   private static final int JOB_SECONDS = 8;
@@ -54,9 +54,15 @@ final class Load implements AutoCloseable {
         });
   }
 
+  /** Lets each client finish what it has begun. */
+  void finish() {
+    stop.countDown();
+    threads.close();
+  }
+
   @Override
   public void close() {
-    stop.countDown();
+    threads.shutdownNow();
     threads.close();
   }
 }

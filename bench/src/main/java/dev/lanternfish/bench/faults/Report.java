@@ -19,6 +19,8 @@ import java.util.TreeMap;
 
 /** The verdict on a run, and how much it rests on. */
 public final class Report {
+  private static final int SHOWN_FOR_EACH_PROMISE = 20;
+
   private final History history;
   private final Limits limits;
   private final List<Violation> violations;
@@ -33,9 +35,10 @@ public final class Report {
     return violations;
   }
 
-  /** Writes the clients' events, one a line, and the gateway's counts. */
+  /** Writes the clients' events, one a line, the gateway's counts and every violation. */
   public void save(Path dir) throws IOException {
     Files.createDirectories(dir);
+    Files.write(dir.resolve("violations.json"), Json.write(violations));
     Files.write(dir.resolve("gateway.json"), Json.write(history.gateway()));
     try (var lines =
         Json.MAPPER
@@ -72,14 +75,21 @@ public final class Report {
                 history.ledger().values().stream().mapToLong(List::size).sum(),
                 history.all(Write.class).stream()
                     .collect(groupingBy(Write::fate, TreeMap::new, counting()))));
-    violations.forEach(
-        each -> text.append("VIOLATION %s: %s%n".formatted(each.promise(), each.evidence())));
+    violations.stream().collect(groupingBy(Violation::promise)).values().stream()
+        .flatMap(alike -> alike.stream().limit(SHOWN_FOR_EACH_PROMISE))
+        .forEach(
+            each -> text.append("VIOLATION %s: %s%n".formatted(each.promise(), each.evidence())));
     return text.append(violations.size()).append(" violations").toString();
   }
 
-  /** The start of a message without its numbers, so that like errors fall together. */
+  /** The start of a message without paths, ids and numbers, so that like errors fall together. */
   private static String summary(String message) {
-    String line = message.lines().findFirst().orElse("").replaceAll("[0-9a-f]{8,}|[0-9]+", "N");
+    String line =
+        message
+            .lines()
+            .findFirst()
+            .orElse("")
+            .replaceAll("\"[^\"]*/[^\"]*\"|\\w*_\\d\\w*|\\b\\d+\\b", "_");
     return line.substring(0, Math.min(line.length(), 160));
   }
 }
