@@ -39,6 +39,9 @@ answers, told in [call-operator.md](call-operator.md).
 - Samples above temperature 0 first had random keys, so a redone piece would have paid for all of them again. They are
   now keyed by file, split and position. Keying them by the row's content was rejected: equal rows on two workers would
   share a sample.
+- The fault check saw 236 inputs answered for a `LIMIT 138` that was replayed after a pause of all nodes. Either unread
+  replies were thrown away or the replay took other rows; the record could not tell which. Against the second, calls now
+  wait until the LIMIT has all its rows, and from then on a lost worker is ignored.
 - A write failed the moment its only worker had drained, though a new statement would have waited 15 s. The test for
   joining and draining found it (7ba21a2).
 - A restarted worker spent 1.5 s loading classes before its first row. Each node now writes and scans a small table in

@@ -6,6 +6,7 @@ import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -25,8 +26,12 @@ public final class CallOperators implements OperatorPlanner {
     if (!(node instanceof ModelCall call)) {
       return Optional.empty();
     }
-    Pipeline pipeline = planner.buffer(planner.plan(call.input()));
     Demand demand = environment.demand().apply(call);
+    Pipeline input = planner.plan(call.input());
+    if (demand.rows() == Limit.ALL && isLimited(call.input())) {
+      input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
+    }
+    Pipeline pipeline = planner.buffer(input);
     boolean bounded = call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
     for (ModelCall phase : bounded ? phases(call) : List.of(call)) {
       pipeline.then(
@@ -34,6 +39,12 @@ public final class CallOperators implements OperatorPlanner {
           context -> new CallOperator(context, phase, demand, environment));
     }
     return Optional.of(pipeline);
+  }
+
+  private static boolean isLimited(PlanNode node) {
+    return node instanceof Project project
+        ? isLimited(project.input())
+        : node instanceof Limit limit && limit.count() != Limit.ALL;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.lanternfish.core.type.SqlType.BIGINT;
 import static dev.lanternfish.core.type.SqlType.BOOLEAN;
 import static dev.lanternfish.core.type.SqlType.TEXT;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -25,14 +27,18 @@ import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.ModelCall.Step;
+import dev.lanternfish.plan.PlanNode;
+import io.trino.spi.Page;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -119,8 +125,13 @@ class CallOperatorTest {
                                     .mapToObj(id -> Arrays.<Object>asList(id, body.apply(id)))
                                     .toList()))
                     .iterator());
+    start(TestTask.scan(BIGINT, TEXT), steps, outputs, ordered, limit);
+  }
+
+  private void start(
+      PlanNode input, List<Step> steps, List<Integer> outputs, boolean ordered, long limit) {
     task.start(
-        new ModelCall(TestTask.scan(BIGINT, TEXT), steps, outputs, ordered, limit),
+        new ModelCall(input, steps, outputs, ordered, limit),
         new CallOperators(new CallEnvironment(() -> caller, 1, SLACK, _ -> demand, counters)));
   }
 
@@ -209,6 +220,25 @@ class CallOperatorTest {
         .filteredOn(text -> Long.parseLong(text) % 7 == 0)
         .hasSizeLessThanOrEqualTo(20 + SLACK);
     assertThat(caller.texts(0)).hasSize(20);
+  }
+
+  @Test
+  void noRowOfALimitIsPaidForWhileTheRestCanStillBeLost() {
+    Iterator<Page> lostHalfway =
+        IntStream.range(0, 100)
+            .peek(page -> checkState(page < 90, "the worker was lost"))
+            .peek(_ -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2)))
+            .mapToObj(_ -> Values.page(List.of(BIGINT, TEXT), List.of(List.of(1L, "1"))))
+            .iterator();
+    task = new TestTask(settings, 1, _ -> lostHalfway);
+    start(
+        new Limit(TestTask.scan(BIGINT, TEXT), 0, 100),
+        List.of(summarize(0, null, BODY)),
+        List.of(2),
+        false,
+        Limit.ALL);
+    assertThatThrownBy(task::readAll).rootCause().hasMessage("the worker was lost");
+    assertThat(caller.calls()).isZero();
   }
 
   @Test

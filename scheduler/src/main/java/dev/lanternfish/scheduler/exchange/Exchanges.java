@@ -42,6 +42,11 @@ public final class Exchanges {
     return Optional.ofNullable(outlets.get(id));
   }
 
+  /** Whether an outlet that was opened here has all that its reader will ever take. */
+  public boolean needsNoMore(long id) {
+    return outlet(id).map(RemoteOutlet::isComplete).orElse(true);
+  }
+
   /** Sends nothing until it is opened. */
   public RemoteInlet createInlet(TaskSpec.Target target, int writers, Reservation memory) {
     long id = inletIds.incrementAndGet();

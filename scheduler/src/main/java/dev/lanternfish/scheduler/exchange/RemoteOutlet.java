@@ -58,6 +58,11 @@ public final class RemoteOutlet implements Outlet {
     return awaited && entries.isEmpty();
   }
 
+  /** Whether every sender has sent all its pages. */
+  synchronized boolean isComplete() {
+    return senders == 0;
+  }
+
   public synchronized boolean isClosed() {
     return closed;
   }

@@ -231,10 +231,23 @@ final class Attempt {
       if (placement.isLocal()) {
         stop();
       }
-    } else if (!cause.retryable() || !retryPiece(placement, cause)) {
+    } else if (!cause.retryable() || !(isSpare(placement) || retryPiece(placement, cause))) {
       fail(cause);
     }
     adjust();
+  }
+
+  /** Whether the coordinator already has all that it wants from the workers, as after a LIMIT. */
+  private boolean isSpare(Placement placement) {
+    Peer self = statement.node.rpc().self();
+    return !placement.isLocal()
+        && !writesInPieces()
+        && stages.stream()
+            .flatMap(stage -> stage.slots.stream())
+            .filter(slot -> !slot.node().equals(self))
+            .flatMap(slot -> slot.targets().stream())
+            .filter(target -> target.peer().equals(self))
+            .allMatch(target -> statement.scheduler.host.needsNoMore(target.outlet()));
   }
 
   private boolean retryPiece(Placement placement, Failure cause) {

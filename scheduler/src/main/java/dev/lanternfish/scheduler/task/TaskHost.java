@@ -133,6 +133,11 @@ public final class TaskHost implements AutoCloseable {
     return exchanges.outlet(id).orElseThrow(() -> gone("it has dropped the tasks"));
   }
 
+  /** See {@link Exchanges#needsNoMore}. */
+  public boolean needsNoMore(long outlet) {
+    return exchanges.needsNoMore(outlet);
+  }
+
   /**
    * Takes no more tasks from other nodes, and completes once those it has are reported on. Call it
    * after the node is marked as draining, which is what ends their supply of splits.
