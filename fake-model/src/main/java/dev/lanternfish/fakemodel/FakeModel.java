@@ -35,10 +35,12 @@ public final class FakeModel implements AutoCloseable {
         threads
             .server()
             .option(ChannelOption.SO_BACKLOG, 65_535)
+            .option(ArrivalClock.SO_TIMESTAMPNS, 1)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.config().setRecvByteBufAllocator(new ArrivalClock(channel));
                     channel.pipeline().addLast(new ProtocolChooser(service));
                   }
                 });

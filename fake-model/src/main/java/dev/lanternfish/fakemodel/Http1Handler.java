@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -14,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection. */
@@ -37,7 +35,11 @@ final class Http1Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     open =
         new Exchange(
-            request.uri(), authorization, arrivalNanos(context), false, context.executor()) {
+            request.uri(),
+            authorization,
+            ArrivalClock.arrivalNanos(context.channel()),
+            false,
+            context.executor()) {
           @Override
           void send(Reply reply) {
             open = null;
@@ -63,15 +65,6 @@ final class Http1Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
           }
         };
     service.handle(open, ByteBufUtil.getBytes(request.content()));
-  }
-
-  /** When the kernel received the request, so that our own pauses do not bunch the arrivals. */
-  private static long arrivalNanos(ChannelHandlerContext context) {
-    long unreadMillis =
-        context.channel() instanceof EpollSocketChannel socket
-            ? socket.tcpInfo().lastDataRecv()
-            : 0;
-    return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(unreadMillis);
   }
 
   @Override

@@ -1,12 +1,12 @@
 package dev.lanternfish.operators.accumulator;
 
-import io.trino.spi.block.Block;
-import java.util.stream.IntStream;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.block.Block;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The running state of one aggregate function for each of some groups. */
@@ -27,13 +27,17 @@ public interface Accumulator {
     return result(group);
   }
 
-  default Block results(SqlType type, int from, int to) { return Values.block(type, IntStream.range(from, to).mapToObj(this::result).toList()); }
+  default Block results(SqlType type, int from, int to) {
+    return Values.block(type, IntStream.range(from, to).mapToObj(this::result).toList());
+  }
 
-default Block states(SqlType type, int from, int to) {
- return type.kind() == Kind.BYTEA ? Values.block(type, IntStream.range(from, to).mapToObj(this::state).toList()) : results(type, from, to);
-}
+  default Block states(SqlType type, int from, int to) {
+    return type.kind() == Kind.BYTEA
+        ? Values.block(type, IntStream.range(from, to).mapToObj(this::state).toList())
+        : results(type, from, to);
+  }
 
-/** Adds partial results. */
+  /** Adds partial results. */
   default void merge(int[] groups, Vector states) {
     add(groups, List.of(states), 0, states.size());
   }

@@ -1,13 +1,13 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import io.trino.spi.block.LongArrayBlock;
-import java.util.Optional;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.LongArrayBlock;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** count(*) and count(x). */
 final class Count implements Accumulator {
@@ -39,9 +39,13 @@ final class Count implements Accumulator {
     return counts[group];
   }
 
-  @Override public Block results(SqlType type, int from, int to) { return new LongArrayBlock(to - from, Optional.empty(), Arrays.copyOfRange(counts, from, to)); }
+  @Override
+  public Block results(SqlType type, int from, int to) {
+    return new LongArrayBlock(to - from, Optional.empty(), Arrays.copyOfRange(counts, from, to));
+  }
 
-@Override public long bytes() {
+  @Override
+  public long bytes() {
     return (long) counts.length * Long.BYTES;
   }
 }

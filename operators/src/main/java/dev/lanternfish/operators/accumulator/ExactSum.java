@@ -1,18 +1,18 @@
 package dev.lanternfish.operators.accumulator;
 
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Numerics;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.vector.DecimalVector;
+import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
+import io.trino.spi.block.Block;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,17 +107,28 @@ final class ExactSum extends Sum {
         : Decimals.check(sum.add(carried.getOrDefault(group, BigDecimal.ZERO)));
   }
 
-  @Override public Block results(SqlType type, int from, int to) {
- if (average || !carried.isEmpty()) { return super.results(type, from, to); }
- long[] totals = Arrays.copyOfRange(sums, from, to);
- boolean[] empty = new boolean[totals.length];
- boolean any = false;
- for (int i = 0; i < empty.length; i++) { empty[i] = counts[from + i] == 0; any |= empty[i]; }
- boolean[] nulls = any ? empty : null;
- return (type.kind() == Kind.NUMERIC ? new DecimalVector(type, totals.length, totals, Arrays.copyOfRange(scales, from, to), nulls) : new LongVector(type, totals.length, totals, nulls)).toBlock();
-}
+  @Override
+  public Block results(SqlType type, int from, int to) {
+    if (average || !carried.isEmpty()) {
+      return super.results(type, from, to);
+    }
+    long[] totals = Arrays.copyOfRange(sums, from, to);
+    boolean[] empty = new boolean[totals.length];
+    boolean any = false;
+    for (int i = 0; i < empty.length; i++) {
+      empty[i] = counts[from + i] == 0;
+      any |= empty[i];
+    }
+    boolean[] nulls = any ? empty : null;
+    return (type.kind() == Kind.NUMERIC
+            ? new DecimalVector(
+                type, totals.length, totals, Arrays.copyOfRange(scales, from, to), nulls)
+            : new LongVector(type, totals.length, totals, nulls))
+        .toBlock();
+  }
 
-@Override Object total(int group) {
+  @Override
+  Object total(int group) {
     return result.kind() == Kind.NUMERIC ? exact(group) : (Object) exact(group).longValueExact();
   }
 

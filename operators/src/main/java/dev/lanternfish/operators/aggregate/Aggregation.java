@@ -27,16 +27,22 @@ public final class Aggregation implements Stage {
   /** A partial step only saves traffic, which is not worth a table that outgrows the caches. */
   private static final int PARTIAL_GROUPS = 1 << 16;
 
-  /** A partial step that keeps more than this share of its rows passes rows on ungrouped for a while, and then tries again. */
-private static final double USEFUL_SHARE = 0.6;
-private static final int PASSED_PER_HELD = 16;
+  /**
+   * A partial step that keeps more than this share of its rows passes rows on ungrouped for a
+   * while, and then tries again.
+   */
+  private static final double USEFUL_SHARE = 0.6;
 
-private final Aggregate node;
+  private static final int PASSED_PER_HELD = 16;
+
+  private final Aggregate node;
   private final List<SqlType> inputTypes;
   private final OperatorContext context;
   private final int depth;
   private @Nullable Groups groups;
-  private @Nullable Partitions overflow; private long rowsHeld; private long rowsToPass;
+  private @Nullable Partitions overflow;
+  private long rowsHeld;
+  private long rowsToPass;
 
   public Aggregation(Aggregate node, OperatorContext context) {
     this(node, context, 0);
@@ -80,18 +86,20 @@ private final Aggregate node;
   @Override
   public Iterator<Page> add(Page page) {
     if (rowsToPass > 0) {
-  rowsToPass -= page.getPositionCount();
-  return new Groups(node, inputTypes, context).eachAlone(page);
-}
-rowsHeld += page.getPositionCount();
-Groups held = groups();
+      rowsToPass -= page.getPositionCount();
+      return new Groups(node, inputTypes, context).eachAlone(page);
+    }
+    rowsHeld += page.getPositionCount();
+    Groups held = groups();
     Iterator<Page> work = overflow == null ? held.add(page) : held.addKnown(page, overflow::add);
     boolean full = !Spilling.mayGrow(context.memory(), held.bytes());
     if (node.step() == Aggregate.Step.PARTIAL) {
-      if (!full && held.count() < PARTIAL_GROUPS) { return work; }
-rowsToPass = held.count() > rowsHeld * USEFUL_SHARE ? rowsHeld * PASSED_PER_HELD : 0;
-rowsHeld = 0;
-return Pages.then(work, this::drain);
+      if (!full && held.count() < PARTIAL_GROUPS) {
+        return work;
+      }
+      rowsToPass = held.count() > rowsHeld * USEFUL_SHARE ? rowsHeld * PASSED_PER_HELD : 0;
+      rowsHeld = 0;
+      return Pages.then(work, this::drain);
     }
     if (full && overflow == null && !node.keys().isEmpty()) {
       overflow = new Partitions(inputTypes, node.keys(), depth, context);

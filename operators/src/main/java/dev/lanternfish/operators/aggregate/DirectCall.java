@@ -1,6 +1,5 @@
 package dev.lanternfish.operators.aggregate;
 
-import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
@@ -12,7 +11,6 @@ import io.trino.spi.block.Block;
 import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A call that takes rows as they come. */
 final class DirectCall implements GroupedCall {
@@ -49,7 +47,9 @@ final class DirectCall implements GroupedCall {
 
   @Override
   public Block results(int from, int to) {
-    return step == Aggregate.Step.PARTIAL ? accumulator.states(call.stateType(), from, to) : accumulator.results(call.type(), from, to);
+    return step == Aggregate.Step.PARTIAL
+        ? accumulator.states(call.stateType(), from, to)
+        : accumulator.results(call.type(), from, to);
   }
 
   @Override

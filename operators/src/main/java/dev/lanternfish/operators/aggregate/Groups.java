@@ -1,10 +1,10 @@
 package dev.lanternfish.operators.aggregate;
 
-import dev.lanternfish.expr.vector.Blocks;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.GroupTable;
@@ -92,12 +92,14 @@ final class Groups {
   }
 
   /** The output for a page in which each row is a group of its own. */
-Iterator<Page> eachAlone(Page page) {
- int rows = page.getPositionCount();
- return Pages.then(accumulate(page, Blocks.sequence(rows), rows), () -> output(Pages.columns(page, node.keys()), 0, rows));
-}
+  Iterator<Page> eachAlone(Page page) {
+    int rows = page.getPositionCount();
+    return Pages.then(
+        accumulate(page, Blocks.sequence(rows), rows),
+        () -> output(Pages.columns(page, node.keys()), 0, rows));
+  }
 
-private Iterator<Page> accumulate(Page page, int[] groups, int groupCount) {
+  private Iterator<Page> accumulate(Page page, int[] groups, int groupCount) {
     List<Vector> columns = Pages.vectors(page, inputTypes);
     List<Iterator<Page>> work = new ArrayList<>();
     for (int i = 0; i < calls.size(); i++) {
@@ -107,7 +109,8 @@ private Iterator<Page> accumulate(Page page, int[] groups, int groupCount) {
       } else {
         Selection kept = Selection.whereTrue(columns.get(filter));
         if (kept.size() > 0) {
-          work.add(calls.get(i).add(Lists.transform(columns, kept::of), kept.of(groups), groupCount));
+          work.add(
+              calls.get(i).add(Lists.transform(columns, kept::of), kept.of(groups), groupCount));
         }
       }
     }
@@ -119,10 +122,23 @@ private Iterator<Page> accumulate(Page page, int[] groups, int groupCount) {
     Page allKeys = keys.take();
     long bytes =
         allKeys.getSizeInBytes() + calls.stream().mapToLong(GroupedCall::resultBytes).sum();
-    return Pages.inRanges(count, Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count), (from, to) -> output(Pages.copyRange(allKeys, from, to), from, to));
-}
+    return Pages.inRanges(
+        count,
+        Pages.rowsPerPage(Pages.TARGET_BYTES, bytes, count),
+        (from, to) -> output(Pages.copyRange(allKeys, from, to), from, to));
+  }
 
-private Iterator<Page> output(Page rangeKeys, int from, int to) {
- return Pages.then(Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)), () -> Pages.of(Pages.sideBySide(rangeKeys, new Page(to - from, calls.stream().map(call -> call.results(from, to)).toArray(Block[]::new)))));
-}
+  private Iterator<Page> output(Page rangeKeys, int from, int to) {
+    return Pages.then(
+        Pages.flatMap(calls.iterator(), call -> call.prepare(from, to)),
+        () ->
+            Pages.of(
+                Pages.sideBySide(
+                    rangeKeys,
+                    new Page(
+                        to - from,
+                        calls.stream()
+                            .map(call -> call.results(from, to))
+                            .toArray(Block[]::new)))));
+  }
 }

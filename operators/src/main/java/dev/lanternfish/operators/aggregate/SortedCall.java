@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowOrder;
@@ -175,7 +174,7 @@ final class SortedCall implements GroupedCall {
   @Override
   public Block results(int from, int to) {
     Block results = requireNonNull(accumulator).results(call.type(), 0, to - from);
-accumulator = null;
+    accumulator = null;
     resultMemory.forceResize(0);
     return results;
   }

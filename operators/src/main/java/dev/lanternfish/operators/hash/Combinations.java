@@ -1,11 +1,13 @@
 package dev.lanternfish.operators.hash;
 
 import dev.lanternfish.expr.vector.Blocks;
-import org.jspecify.annotations.Nullable;
-import io.trino.spi.Page;
 import dev.lanternfish.expr.vector.Selection;
+import io.trino.spi.Page;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The distinct combinations of dictionary entries in a page of keys. Where they are few, only they need looking up.
+ * The distinct combinations of dictionary entries in a page of keys. Where they are few, only they
+ * need looking up.
  *
  * @param firstRows the first row of each combination, in order
  * @param ofRow each row's combination

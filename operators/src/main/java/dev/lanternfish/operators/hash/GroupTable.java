@@ -1,7 +1,7 @@
 package dev.lanternfish.operators.hash;
 
-import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.operators.stage.Pages;
 import io.trino.spi.Page;
 import java.util.Arrays;
 import java.util.List;
@@ -40,11 +40,13 @@ public final class GroupTable implements KeyIndex {
   }
 
   private int[] lookUp(Page keys, boolean adding) {
- Combinations few = Combinations.of(keys);
- return few == null ? lookUpEach(keys, adding) : few.spread(lookUpEach(Pages.select(keys, few.firstRows()), adding));
-}
+    Combinations few = Combinations.of(keys);
+    return few == null
+        ? lookUpEach(keys, adding)
+        : few.spread(lookUpEach(Pages.select(keys, few.firstRows()), adding));
+  }
 
-private int[] lookUpEach(Page keys, boolean adding) {
+  private int[] lookUpEach(Page keys, boolean adding) {
     long[][] words = new long[encoders.size()][];
     Arrays.setAll(words, column -> encoders.get(column).encode(keys.getBlock(column), adding));
     return table.lookUp(words, keys.getPositionCount(), adding);

@@ -1,6 +1,5 @@
 package dev.lanternfish.operators.hash;
 
-import dev.lanternfish.expr.vector.DecimalVector;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
@@ -9,6 +8,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.key.Canonical;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
@@ -54,8 +54,10 @@ final class KeyEncoder {
     Vector values = Canonical.of(Vector.of(type, block));
     boolean[] nulls = values.nulls();
     long[] packedDecimals = values instanceof DecimalVector decimals ? packAll(decimals) : null;
-if (packedDecimals != null) { return packedDecimals; }
-if (values.type().layout() != Layout.BYTES) {
+    if (packedDecimals != null) {
+      return packedDecimals;
+    }
+    if (values.type().layout() != Layout.BYTES) {
       return encodeLongs(values.longs(), nulls, size, adding);
     }
     ByteRanges bytes = values.bytes();
@@ -112,17 +114,21 @@ if (values.type().layout() != Layout.BYTES) {
     if (length != Numerics.COMPACT_BYTES) {
       return -1;
     }
-    return pack(data.getLong(start + Short.BYTES), data.getShort(start)); }
+    return pack(data.getLong(start + Short.BYTES), data.getShort(start));
+  }
 
-/** Null if a value is NULL or does not fit. */
-private static long @Nullable [] packAll(DecimalVector decimals) {
- long[] words = new long[decimals.size()];
- long all = 0;
- for (int row = 0; row < words.length; row++) { words[row] = pack(decimals.unscaled()[row], decimals.scales()[row]); all |= words[row]; }
- return all < 0 || decimals.nulls() != null ? null : words;
-}
+  /** Null if a value is NULL or does not fit. */
+  private static long @Nullable [] packAll(DecimalVector decimals) {
+    long[] words = new long[decimals.size()];
+    long all = 0;
+    for (int row = 0; row < words.length; row++) {
+      words[row] = pack(decimals.unscaled()[row], decimals.scales()[row]);
+      all |= words[row];
+    }
+    return all < 0 || decimals.nulls() != null ? null : words;
+  }
 
-private static long pack(long unscaled, long scale) {
+  private static long pack(long unscaled, long scale) {
     return scale > Byte.MAX_VALUE || unscaled << Byte.SIZE >> Byte.SIZE != unscaled
         ? -1
         : scale << PACKED_BITS | (unscaled & PACKED_MASK);

@@ -11,7 +11,7 @@ final class Slots {
 
   private static final int CACHED_SLOTS = 1 << 16;
 
-private long[] slots = new long[1 << FIRST_BITS];
+  private long[] slots = new long[1 << FIRST_BITS];
   private int shift = Long.SIZE - FIRST_BITS;
   private int size;
 
@@ -32,15 +32,19 @@ private long[] slots = new long[1 << FIRST_BITS];
   }
 
   /** Reads the tags' first slots in a loop with no branch, so that their cache misses overlap. */
-void prefetch(int[] tags, int from, int to) {
-  if (slots.length < CACHED_SLOTS) { return; }
-  long seen = 0;
-  for (int row = from; row < to; row++) { seen |= slots[first(tags[row])]; }
-  // A use that the compiler cannot drop. No slot holds the number -1.
-  Preconditions.checkState((int) seen != -1);
-}
+  void prefetch(int[] tags, int from, int to) {
+    if (slots.length < CACHED_SLOTS) {
+      return;
+    }
+    long seen = 0;
+    for (int row = from; row < to; row++) {
+      seen |= slots[first(tags[row])];
+    }
+    // A use that the compiler cannot drop. No slot holds the number -1.
+    Preconditions.checkState((int) seen != -1);
+  }
 
-/** Zero if the slot is free. */
+  /** Zero if the slot is free. */
   long get(int index) {
     return slots[index];
   }

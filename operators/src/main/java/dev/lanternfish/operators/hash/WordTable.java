@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 final class WordTable {
   private static final int STRIDE = 256;
 
-private final int width;
+  private final int width;
   private final Slots slots = new Slots();
   private long[] keys = {};
 
@@ -29,23 +29,26 @@ private final int width;
   int[] lookUp(long[][] columns, int rows, boolean adding) {
     int[] tags = tags(columns, rows);
     int[] groups = new int[rows];
-for (int from = 0; from < rows; from += STRIDE) {
-  int to = Math.min(rows, from + STRIDE);
-  slots.prefetch(tags, from, to);
-  lookUp(columns, tags, groups, from, to, adding);
-}
-return groups;
-}
+    for (int from = 0; from < rows; from += STRIDE) {
+      int to = Math.min(rows, from + STRIDE);
+      slots.prefetch(tags, from, to);
+      lookUp(columns, tags, groups, from, to, adding);
+    }
+    return groups;
+  }
 
-private void lookUp(long[][] columns, int[] tags, int[] groups, int from, int to, boolean adding) {
-for (int row = from; row < to; row++) { int tag = tags[row];
+  private void lookUp(
+      long[][] columns, int[] tags, int[] groups, int from, int to, boolean adding) {
+    for (int row = from; row < to; row++) {
+      int tag = tags[row];
       int index = slots.first(tag);
       long slot = slots.get(index);
       while (slot != 0 && !(Slots.tag(slot) == tag && matches(Slots.entry(slot), columns, row))) {
         index = slots.next(index);
         slot = slots.get(index);
       }
-      groups[row] = slot == 0 && adding ? add(index, tag, columns, row) : Slots.entry(slot); }
+      groups[row] = slot == 0 && adding ? add(index, tag, columns, row) : Slots.entry(slot);
+    }
   }
 
   private static int[] tags(long[][] columns, int rows) {

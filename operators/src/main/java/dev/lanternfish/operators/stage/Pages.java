@@ -100,9 +100,14 @@ public final class Pages {
   public static Page select(Page page, Selection selection) {
     return selection.size() == page.getPositionCount()
         ? page
-        : select(page, selection.rows(), selection.size()); }
+        : select(page, selection.rows(), selection.size());
+  }
 
-public static Page select(Page page, int[] rows, int count) { Block[] blocks = new Block[page.getChannelCount()]; Arrays.setAll(blocks, column -> Blocks.select(page.getBlock(column), rows, count)); return new Page(count, blocks); }
+  public static Page select(Page page, int[] rows, int count) {
+    Block[] blocks = new Block[page.getChannelCount()];
+    Arrays.setAll(blocks, column -> Blocks.select(page.getBlock(column), rows, count));
+    return new Page(count, blocks);
+  }
 
   public static List<SqlType> types(List<SqlType> types, List<Integer> columns) {
     return columns.stream().map(types::get).toList();
