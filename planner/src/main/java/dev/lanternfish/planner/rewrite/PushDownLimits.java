@@ -2,10 +2,13 @@ package dev.lanternfish.planner.rewrite;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
@@ -49,31 +52,68 @@ public final class PushDownLimits {
           Terms.variables(Rels.terms(sort)),
           rows ->
               Rels.withInput(
-                  limit, Rels.withInput(sort, withFewerLeftRows(rows, limit, sort.orderBy()))));
+                  limit, Rels.withInput(sort, withFewerInputRows(rows, limit, sort.orderBy()))));
     }
-    return Rels.withInput(limit, withFewerLeftRows(input, limit, List.of()));
+    return Rels.withInput(limit, withFewerInputRows(input, limit, List.of()));
   }
 
   /**
-   * Each left row of a left join gives at least one row, so the join need only ask about the first
+   * Where each input row gives at least one row, a node that calls a model needs only the first
    * few.
    */
-  private static Rel withFewerLeftRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
-    if (limit.count() == Long.MAX_VALUE
-        || !(rows instanceof Rel.Join join)
-        || join.kind() != Rel.JoinKind.LEFT
-        || !Rels.anyTerm(join, Terms::hasCalls)
-        || order.stream()
-            .anyMatch(
-                key ->
-                    Terms.isVolatile(key.value())
-                        || Terms.uses(key.value(), Rels.variables(join.right())))) {
+  private static Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
+    if (limit.count() == Long.MAX_VALUE || !Rels.anyTerm(rows, Terms::hasCalls)) {
       return rows;
     }
-    Rel left = order.isEmpty() ? join.left() : new Rel.Sort(join.left(), order);
-    Rel first =
-        push(new Rel.Limit(left, 0, LongMath.saturatedAdd(limit.offset(), limit.count())), left);
-    return Rels.rejoin(join, first, join.right(), List.of(join.condition()));
+    if (rows instanceof Rel.Join join
+        && join.kind() == Rel.JoinKind.LEFT
+        && orders(order, join.left())) {
+      return Rels.rejoin(
+          join, first(join.left(), limit, order), join.right(), List.of(join.condition()));
+    }
+    if (asGenerate(rows) instanceof Rel.Generate generate
+        && !generate.outer()
+        && orders(order, generate.input())
+        && generate.functions().size() == 1
+        && generate.functions().getFirst()
+            instanceof Rel.Generator(String function, List<Term> arguments, _)
+        && function.equals("unnest")
+        && arguments.size() == 1
+        && !Terms.isVolatile(arguments.getFirst())) {
+      Term hasElements =
+          Logic.compare(
+              new Term.Call("cardinality", arguments, SqlType.INTEGER),
+              ">",
+              new Term.Literal(SqlType.INTEGER, 0L));
+      return Rels.withInput(
+          generate, first(new Rel.Filter(generate.input(), hasElements), limit, order));
+    }
+    return rows;
+  }
+
+  /** A function in FROM is still a join here. */
+  private static Rel asGenerate(Rel rel) {
+    return rel instanceof Rel.Join join
+            && join.kind() == Rel.JoinKind.INNER
+            && join.condition().equals(Logic.TRUE)
+            && join.right() instanceof Rel.Generate generate
+            && generate.input().equals(Rel.ONE_ROW)
+        ? Rels.withInput(generate, join.left())
+        : rel;
+  }
+
+  private static boolean orders(List<Ordering> order, Rel rel) {
+    return order.stream()
+        .allMatch(
+            key ->
+                !Terms.isVolatile(key.value())
+                    && Rels.variables(rel).containsAll(Terms.variables(key.value())));
+  }
+
+  private static Rel first(Rel input, Rel.Limit limit, List<Ordering> order) {
+    Rel sorted = order.isEmpty() ? input : new Rel.Sort(input, order);
+    return push(
+        new Rel.Limit(sorted, 0, LongMath.saturatedAdd(limit.offset(), limit.count())), sorted);
   }
 
   private static Rel belowValues(Rel input, Set<Variable> needed, UnaryOperator<Rel> topK) {
