@@ -154,3 +154,7 @@ SELECT (information_schema._pg_expandarray(tags)).n, (information_schema._pg_exp
 SELECT row_to_json(t), to_jsonb(t.*), (t).id FROM tickets t
 SELECT jsonb_agg(a ORDER BY name) FROM agents a
 SELECT count(DISTINCT (agent, status)), count(DISTINCT (price, body)), count((agent, NULL)) FROM tickets
+SELECT array_agg(team ORDER BY name)::text, to_json(max(team))::text, octet_length(min(team)) FROM agents
+SELECT ARRAY[team, NULL]::text, (ARRAY[team] || team)::text, to_json((ARRAY[team])[1])::text, ARRAY(SELECT team FROM agents ORDER BY name)::text FROM agents
+SELECT concat(CASE WHEN agent > 10 THEN team END, '|', lag(team) OVER (ORDER BY name), '|', unnest(ARRAY[team])) FROM agents
+SELECT name FROM agents WHERE team = ANY ('{e,west}') AND team IN ('e', 'east') AND team = ANY (ARRAY['e'::bpchar, 'x'])

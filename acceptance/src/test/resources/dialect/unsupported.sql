@@ -28,3 +28,5 @@ SELECT to_tsvector('a')
 SELECT substr('ab'::bytea, 1)
 SELECT 'aa' ~ '(a)\1'
 SELECT 'infinity'::date
+SELECT ARRAY[team, 'x'] FROM agents
+SELECT array_agg(coalesce(team, 'x')) FROM agents

@@ -42,8 +42,13 @@ public final class Binder {
     return StatementBinder.bindLoad(catalog, context, table, source);
   }
 
-  /** Fails unless the column's default is a valid expression that fits its type. */
-  public void checkDefault(ColumnDefinition column) {
-    StatementBinder.checkDefault(catalog, context, column);
+  /** A view's query as it is stored: its literals mean the same in any time zone, on any day. */
+  public String settleView(String sql) {
+    return StatementBinder.settleView(catalog, context, sql);
+  }
+
+  /** Likewise for a column's default. Fails unless it is a valid expression that fits the type. */
+  public ColumnDefinition settleDefault(ColumnDefinition column) {
+    return StatementBinder.settleDefault(catalog, context, column);
   }
 }

@@ -44,6 +44,7 @@ class BinderTest {
           SELECT * FROM read_csv('a.csv', header => false) | csv{header=false} text
           SELECT ai_filter(body, 'q'), ai_embed(body), ai_error(ai_summarize(body)) FROM tickets | ai_filter boolean, ai_embed real[], ai_error text
           SELECT ai_agg(body, 'sum up') FROM tickets GROUP BY status | ai_agg text
+          SELECT ai_agg('a', 'sum up'), ai_agg(NULL, 'sum up'), ai_agg($1, $2) | ai_agg text, ai_agg text, ai_agg text
           """)
   void namesAndTypesResultColumns(String sql, String expected) {
     assertThat(describe(sql).columns().stream().map(column -> column.name() + " " + column.type()))

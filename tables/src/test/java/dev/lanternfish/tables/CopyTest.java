@@ -129,6 +129,16 @@ class CopyTest {
   }
 
   @Test
+  void whatPsqlSendsOfAUtf16FileIsNotTakenForAnEmptyOne() {
+    byte[] upToTheFirstZero = {(byte) 0xff, (byte) 0xfe, 'i'};
+    assertFails(
+        () -> load(upToTheFirstZero, CSV, COLUMNS),
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "line 1",
+        "UTF-16");
+  }
+
+  @Test
   void anOptionSettlesAmbiguousDates() {
     assertThat(load("1,02/01/24,", Map.of("format", "csv", "date_order", "dmy")))
         .containsExactly(row(1L, JANUARY_2, null));

@@ -88,6 +88,26 @@ class DialectTest {
   }
 
   @Test
+  void timesInADefinitionAreReadWhenItIsMade() throws Exception {
+    try (SideBySide both = connect("zones")) {
+      List.of(
+              "SET TimeZone = 'Asia/Tokyo'",
+              "CREATE TABLE events (id integer, at timestamptz DEFAULT '2026-03-01 09:00', made timestamp DEFAULT 'now')",
+              "ALTER TABLE events ADD due timestamptz[] DEFAULT '{2026-03-02}'",
+              "CREATE VIEW early AS SELECT id, '2026-03-01 10:00' AS label, timestamptz $$2026-07-01$$ AS summer FROM events WHERE at < '2026-03-01 10:00'",
+              "CREATE VIEW nested AS SELECT *, '2026-01-01'::date::timestamptz AS local FROM early",
+              "INSERT INTO events (id) VALUES (1)",
+              "SET TimeZone = 'UTC'",
+              "INSERT INTO events (id) VALUES (2)",
+              "INSERT INTO events (id, at) VALUES (3, '2026-03-01 05:00')")
+          .forEach(both::setUp);
+      both.compare("SELECT id, at, due, made = min(made) OVER () FROM events", Scales.COMPARED);
+      both.compare("TABLE nested", Scales.COMPARED);
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void whatIsMissingIsRefusedAsUnsupported() throws Exception {
     try (SideBySide both = connect("public")) {
       for (String sql : statements("unsupported")) {

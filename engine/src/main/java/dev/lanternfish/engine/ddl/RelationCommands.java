@@ -62,8 +62,10 @@ public final class RelationCommands {
     }
     String location = create.options().get(EXTERNAL_LOCATION);
     if (location == null) {
-      create.columns().forEach(new Queries(scope).binder()::checkDefault);
-      createStored(name, create.columns(), create.options());
+      createStored(
+          name,
+          create.columns().stream().map(new Queries(scope).binder()::settleDefault).toList(),
+          create.options());
     } else if (create.columns().isEmpty() && create.options().size() == 1) {
       ScanSource source = new StatementCatalog(scope).files("iceberg", location, Map.of());
       register(name, new RelationEntry.External(location, source.columns()));
@@ -92,7 +94,7 @@ public final class RelationCommands {
         (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(create.query(), List.of());
     var view =
         new RelationEntry.View(
-            create.query().sql(),
+            new Queries(scope).binder().settleView(create.query().sql()),
             create.columnNames(),
             renamed(bound.columns(), create.columnNames()),
             catalog.dependencies());

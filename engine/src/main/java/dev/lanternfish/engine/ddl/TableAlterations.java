@@ -125,8 +125,10 @@ public final class TableAlterations {
       }
       throw duplicateColumn(column.name());
     }
-    new Queries(scope).binder().checkDefault(column);
-    scope.transaction().changeTables().addColumn(before.name(), stored(column));
+    scope
+        .transaction()
+        .changeTables()
+        .addColumn(before.name(), stored(new Queries(scope).binder().settleDefault(column)));
     if (column.defaultSql() != null || column.notNull()) {
       new TableRewrites(scope).rewriteAll(before, table());
     }
@@ -159,8 +161,11 @@ public final class TableAlterations {
     if (!changed.name().equals(name) && find(table(), changed.name()).isPresent()) {
       throw duplicateColumn(changed.name());
     }
-    new Queries(scope).binder().checkDefault(changed);
-    scope.transaction().changeTables().alterColumn(relation.tableName(), name, stored(changed));
+    scope
+        .transaction()
+        .changeTables()
+        .alterColumn(
+            relation.tableName(), name, stored(new Queries(scope).binder().settleDefault(changed)));
   }
 
   private void requireNoViews(String action) {

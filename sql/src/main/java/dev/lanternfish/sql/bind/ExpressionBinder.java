@@ -38,7 +38,7 @@ final class ExpressionBinder {
     return switch (expression) {
       case Expression.ColumnName name -> scope.column(name.parts());
       case Expression.NumberLiteral number -> number(number.text());
-      case Expression.UntypedLiteral literal -> new Term.Literal(SqlType.UNKNOWN, literal.text());
+      case Expression.UntypedLiteral literal -> untyped(literal);
       case Expression.BooleanLiteral literal -> literal.value() ? Terms.TRUE : Terms.FALSE;
       case Expression.Parameter parameter ->
           scope.findings().repeated(scope.environment().parameters().get(parameter.number()));
@@ -85,6 +85,14 @@ final class ExpressionBinder {
     return operands.stream().map(operand -> typing.condition(bind(operand), construct)).toList();
   }
 
+  private Term untyped(Expression.UntypedLiteral literal) {
+    Term term = new Term.Literal(SqlType.UNKNOWN, literal.text());
+    if (!scope.environment().stored()) {
+      scope.findings().timeLiterals().noteWritten(term, literal);
+    }
+    return term;
+  }
+
   private Term number(String text) {
     Long whole = Longs.tryParse(text);
     if (whole == null) {
@@ -108,9 +116,12 @@ final class ExpressionBinder {
       throw new SqlException(
           SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
     }
-    List<Term> elements = typing.unify("ARRAY", scope.bindAll(array.elements()));
+    List<Term> written = scope.bindAll(array.elements());
+    List<Term> elements = typing.unify("ARRAY", written);
     return new Term.Special(
-        Expr.Form.ARRAY, elements, SqlType.arrayOf(element(elements.getFirst()).type()));
+        Expr.Form.ARRAY,
+        elements,
+        Padding.keep(SqlType.arrayOf(element(elements.getFirst()).type()), written));
   }
 
   static Term element(Term term) {

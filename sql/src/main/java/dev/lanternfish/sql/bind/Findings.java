@@ -17,6 +17,7 @@ final class Findings {
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Map<Term, Integer> samples = new HashMap<>();
   private final Set<String> unsteadyCtes;
+  private final TimeLiterals timeLiterals = new TimeLiterals();
   private boolean expandsArrays;
   private int depth;
   private int deepest;
@@ -86,6 +87,10 @@ final class Findings {
 
   Set<QualifiedName> relations() {
     return relations;
+  }
+
+  TimeLiterals timeLiterals() {
+    return timeLiterals;
   }
 
   Set<Term> columnsRead() {

@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,8 +108,17 @@ final class ModelCallBinder {
     Model model = model(call, Model.Kind.EMBEDDING);
     return typing.call(
         "cosine_similarity",
-        answer(ModelFunction.EMBED, model, texts.subList(0, 1)),
-        answer(ModelFunction.EMBED, model, texts.subList(1, 2)));
+        answer(ModelFunction.EMBED, model, List.of(unlessNull(texts.getLast(), texts.getFirst()))),
+        answer(ModelFunction.EMBED, model, List.of(unlessNull(texts.getFirst(), texts.getLast()))));
+  }
+
+  /** The text, or NULL if the other is, so that half a pair is not paid for. */
+  private Term unlessNull(Term other, Term text) {
+    if (other instanceof Term.Literal literal && literal.value() != null) {
+      return text;
+    }
+    Term present = Terms.not(Terms.isNull(scope.findings().repeated(other)));
+    return Terms.choose(List.of(present, text), Terms.nullOf(SqlType.TEXT));
   }
 
   /** All models count alike, so a named one is only checked. */
@@ -133,11 +143,15 @@ final class ModelCallBinder {
             Map.of(),
             call.aggregation(),
             call.over());
+    // array_agg cannot choose a type for a bare literal or parameter.
+    Expression text = call.arguments().getFirst();
+    boolean untyped =
+        text instanceof Expression.UntypedLiteral || text instanceof Expression.Parameter;
     Term texts =
         new AggregateBinder(scope)
             .bind(
                 collect,
-                call.arguments().subList(0, 1),
+                List.of(untyped ? new Expression.Cast(text, TypeName.of("text")) : text),
                 value -> collectTexts(call, value, instruction));
     return answer(
         ModelFunction.AGGREGATE,

@@ -13,10 +13,12 @@ import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Description;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The binder's entry points, which {@link Binder} documents. */
 public final class StatementBinder {
@@ -56,9 +58,33 @@ public final class StatementBinder {
     return InsertBinder.append(new Target(plain(catalog, context), table), input.names(), input);
   }
 
-  public static void checkDefault(
+  public static ColumnDefinition settleDefault(
       CatalogView catalog, StatementContext context, ColumnDefinition column) {
-    Target.defaultValue(plain(catalog, context), column);
+    String sql = column.defaultSql();
+    return sql == null
+        ? column
+        : new ColumnDefinition(
+            column.name(),
+            column.type(),
+            column.notNull(),
+            settle(
+                sql,
+                plain(catalog, context),
+                environment -> Target.defaultValue(environment, column, sql)));
+  }
+
+  public static String settleView(CatalogView catalog, StatementContext context, String sql) {
+    return settle(
+        sql,
+        plain(catalog, context),
+        environment -> QueryBinder.typed(StatementParser.parseQuery(sql), Scope.root(environment)));
+  }
+
+  private static String settle(String sql, Environment environment, Consumer<Environment> bind) {
+    TimeLiterals literals = environment.findings().timeLiterals();
+    literals.record();
+    bind.accept(environment);
+    return literals.settle(sql);
   }
 
   private static Environment plain(CatalogView catalog, StatementContext context) {

@@ -125,13 +125,17 @@ record Target(Environment environment, Relation.Table table) {
   }
 
   static Term defaultValue(Environment environment, ColumnDefinition column) {
-    if (column.defaultSql() == null) {
-      return Terms.nullOf(column.type());
-    }
-    Scope scope =
-        Scope.root(environment.forStoredText(environment.catalog(), Parameters.NONE))
-            .in(Clause.DEFAULT);
-    Term value = scope.bind(StatementParser.parseExpression(column.defaultSql()));
+    return column.defaultSql() == null
+        ? Terms.nullOf(column.type())
+        : defaultValue(
+            environment.forStoredText(environment.catalog(), Parameters.NONE),
+            column,
+            column.defaultSql());
+  }
+
+  static Term defaultValue(Environment environment, ColumnDefinition column, String sql) {
+    Term value =
+        Scope.root(environment).in(Clause.DEFAULT).bind(StatementParser.parseExpression(sql));
     if (Terms.inputs(value).findAny().isPresent()) {
       throw SqlException.unsupported("a subquery in a DEFAULT expression");
     }

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
@@ -43,7 +44,9 @@ final class Typing {
     }
     if (term instanceof Term.Literal literal && Terms.isUntyped(term)) {
       Expr cast = Casts.coerce(new Expr.Constant(term.type(), literal.value()), type, castContext);
-      return new Term.Literal(type, evaluate(cast));
+      Term.Literal typed = new Term.Literal(type, evaluate(cast));
+      findings.timeLiterals().noteRead(term, typed, context.timeZone());
+      return typed;
     }
     if (Terms.isUntyped(term) && parameters instanceof Parameters.Inferred inferred) {
       return cast(inferred.settle(term, type), type, castContext);
@@ -86,7 +89,7 @@ final class Typing {
 
   /** The terms, cast to their common type. */
   List<Term> unify(String construct, List<Term> terms) {
-    SqlType type = Casts.commonType(construct, Terms.types(terms));
+    SqlType type = Padding.keep(Casts.commonType(construct, Terms.types(terms)), terms);
     return terms.stream().map(term -> cast(term, type, CastContext.IMPLICIT)).toList();
   }
 
@@ -95,7 +98,16 @@ final class Typing {
     if (signature.volatility() == Volatility.VOLATILE) {
       findings.noteVolatileCall();
     }
-    return signature;
+    return new Signature(
+        signature.name(),
+        signature.kind(),
+        signature.parameters(),
+        signature.columns().stream()
+            .map(column -> new Column(column.name(), Padding.keep(column.type(), arguments)))
+            .toList(),
+        signature.volatility(),
+        signature.strict(),
+        signature.canFail());
   }
 
   Term call(String function, Term... arguments) {

@@ -83,11 +83,15 @@ final class OperandParser {
   private Expression primary() {
     return switch (tokens.peek().type()) {
       case NUMBER -> new Expression.NumberLiteral(tokens.next().text());
-      case STRING -> new Expression.UntypedLiteral(tokens.next().text());
+      case STRING -> string(tokens.peek(), tokens.string());
       case PARAMETER -> parameter(tokens.next().text());
       case WORD, QUOTED_NAME -> word();
       default -> parenthesized();
     };
+  }
+
+  private static Expression string(Token token, String text) {
+    return new Expression.UntypedLiteral(text, token.start(), token.end());
   }
 
   private static Expression parameter(String text) {
@@ -168,6 +172,7 @@ final class OperandParser {
 
   private Expression typedLiteral() {
     TypeName type = TypeParser.type(tokens);
+    Token token = tokens.peek();
     String text = tokens.string();
     if (type.name().equals("interval") && tokens.peek().isIn(TypeParser.INTERVAL_FIELDS)) {
       String field = tokens.next().text();
@@ -181,7 +186,7 @@ final class OperandParser {
     if (type.name().matches("char|character") && type.modifiers().isEmpty()) {
       type = TypeName.of("bpchar");
     }
-    return new Expression.Cast(new Expression.UntypedLiteral(text), type);
+    return new Expression.Cast(string(token, text), type);
   }
 
   private Expression array() {

@@ -3,6 +3,7 @@ package dev.lanternfish.sql.syntax;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An expression as written. Syntax that PostgreSQL defines by a function is already that call. */
@@ -15,8 +16,26 @@ public sealed interface Expression {
 
   record NumberLiteral(String text) implements Expression {}
 
-  /** A quoted string, or NULL. Its context decides its type. */
-  record UntypedLiteral(@Nullable String text) implements Expression {}
+  /**
+   * A quoted string, or NULL. Its context decides its type. It lies from {@code start} to {@code
+   * end} in the text, but equals any literal that is written alike, as GROUP BY and ORDER BY need.
+   */
+  record UntypedLiteral(@Nullable String text, int start, int end) implements Expression {
+    /** One that the syntax implies. */
+    public UntypedLiteral(@Nullable String text) {
+      this(text, 0, 0);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof UntypedLiteral literal && Objects.equals(text, literal.text);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hashCode(text);
+    }
+  }
 
   record BooleanLiteral(boolean value) implements Expression {}
 

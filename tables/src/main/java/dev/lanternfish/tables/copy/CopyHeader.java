@@ -1,9 +1,12 @@
 package dev.lanternfish.tables.copy;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Lookahead;
+import dev.lanternfish.tables.text.TextOptions;
 import java.util.List;
 
 /** Finds the header of a COPY's input, which a title or empty rows may come before. */
@@ -24,6 +27,15 @@ final class CopyHeader {
             .orElse(sample.getFirst());
     if (!header.names().equals(names)) {
       String expected = String.join(", ", names);
+      // psql cuts each line at its first zero byte, so all that is left of UTF-16 is a broken
+      // header.
+      if (header.names().stream().anyMatch(name -> name.indexOf(TextOptions.UNDECODABLE) >= 0)) {
+        throw new SqlException(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+            "line "
+                + header.number()
+                + ": the header is invalid in the file's encoding; name another with the option encoding, such as 'WIN1252'. psql cannot send UTF-16: save such a file as UTF-8");
+      }
       if (header.fields().size() == names.size() && header.names().containsAll(names)) {
         throw Line.malformed(
             header.number(),

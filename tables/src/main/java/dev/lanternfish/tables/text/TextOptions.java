@@ -24,7 +24,7 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   /**
    * Stands for bytes that are not valid in the encoding, so that the error can name their field.
    */
-  static final char UNDECODABLE = 0;
+  public static final char UNDECODABLE = 0;
 
   public TextOptions allowing(String... names) {
     for (String name : values.keySet()) {
