@@ -38,6 +38,9 @@ it overlooked is that the first coordinator to start is usually both the keeper 
 takeover waited for a whole keeper election. The second rule keeps the bound another way: a coordinator that is not the
 keeper takes from a given process only once (`TakeoversTest`).
 
+Both rules at first counted the watcher's own pause as the holder's silence, and a coordinator that woke from SIGSTOP
+took over a healthy job. A watcher now starts its clock again after any gap in its own looking.
+
 ## What a job pins
 
 Tables are read at the catalog version of the `SUBMIT`, but gateways and models at the newest. Pinning those too would

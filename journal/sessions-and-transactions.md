@@ -24,11 +24,25 @@ SQL and then describes it through the protocol.
 ## Batches of INSERT
 
 Drivers send `executemany` and JDBC batches as one statement for each row. Each wrote a Parquet file and an Iceberg
-snapshot: 1,000 rows took 17.9 s (86c8417, `./lanternfish bench clients`, on a heavily loaded machine) and left 1,000
+snapshot: 1,000 rows took 7.6 s (86c8417, `./lanternfish bench clients`, on a quiet machine) and left 1,000
 files for every later scan. Now a transaction holds the rows of consecutive `INSERT ... VALUES` and writes them when
 anything else needs the table, at 16 MB, or at the commit. Each statement is still evaluated at once, so its errors are
-its own. The same batch through psycopg then took 1.1 to 1.6 s on that machine, and left one file. What remains is
+its own. The same batch then took 1.1 s (98d1479), and leaves one file. What remains is
 planning and scheduling each statement, with no single hot spot in the profile.
+
+## Streaming rows
+
+Medians of three alternating runs of the same benchmark, as multiples of PostgreSQL's time:
+
+| | 86c8417 | 98d1479 |
+|---|---|---|
+| `COPY` out | 1.13 | 0.70 |
+| fetch all columns | 1.17 | 1.60 |
+
+`COPY` out was bound by the session's one thread looking for characters to quote, so four pages are now formatted at a
+time. The fetch got worse between the two commits, with no change to its code in this module. The likely cause is that a
+statement with a fetch size counts as an idle cursor, whose exchanges are narrowed to 128 KB. A fetch of 1,000 rows or
+more with no model call is no longer paced. That gave 1.12, in a single run on a busy machine, so the cause is not proved.
 
 ## The catalogs
 

@@ -24,6 +24,9 @@ final class Takeovers {
   /** The same, for a holder that is not a member or whose connections fail at once. */
   private static final Duration PATIENCE_WITH_DEAD = Duration.ofMillis(500);
 
+  /** A longer gap between looks means that this process stood still, and heard nothing for that. */
+  private static final Duration OWN_PAUSE = Duration.ofSeconds(2);
+
   /** The cluster as this coordinator sees it. */
   record View(boolean keeper, Set<Peer> coordinators) {}
 
@@ -45,8 +48,11 @@ final class Takeovers {
   /** The holders that this coordinator has taken for dead, and that may have turned out alive. */
   private final Queue<Peer> presumedDead = EvictingQueue.create(100);
 
+  private long lookedNanos;
+
   Takeovers(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
+    lookedNanos = nanoTime.getAsLong();
   }
 
   /**
@@ -59,6 +65,10 @@ final class Takeovers {
   synchronized List<JobEntry> due(List<JobEntry> jobs, View view) {
     long now = nanoTime.getAsLong();
     watched.values().removeIf(each -> jobs.stream().noneMatch(job -> job.isHeldBy(each.job)));
+    if (now - lookedNanos > OWN_PAUSE.toNanos()) {
+      watched.values().forEach(each -> each.claimedNanos = now);
+    }
+    lookedNanos = now;
     List<JobEntry> due = new ArrayList<>();
     for (JobEntry job : jobs) {
       Watched each = watched.computeIfAbsent(job.name(), _ -> new Watched(job, now));

@@ -33,8 +33,12 @@ class TakeoversTest {
   private final Takeovers takeovers = new Takeovers(() -> nanos);
 
   private List<JobEntry> dueAfter(int seconds, JobEntry job, Takeovers.View view) {
-    nanos += SECONDS.toNanos(seconds);
-    return takeovers.due(List.of(job), view);
+    List<JobEntry> due = takeovers.due(List.of(job), view);
+    for (int second = 0; second < seconds; second++) {
+      nanos += SECONDS.toNanos(1);
+      due = takeovers.due(List.of(job), view);
+    }
+    return due;
   }
 
   @Test
@@ -55,6 +59,15 @@ class TakeoversTest {
     takeovers.answered(HOLDER, List.of());
     assertThat(dueAfter(2, JOB, FOLLOWER)).isEmpty();
     assertThat(dueAfter(0, JOB, KEEPER)).containsExactly(claimed);
+  }
+
+  @Test
+  void timeSpentFrozenIsNotHeldAgainstTheHolder() {
+    dueAfter(0, JOB, KEEPER);
+    nanos += SECONDS.toNanos(60);
+    takeovers.refused(HOLDER);
+    assertThat(dueAfter(0, JOB, KEEPER)).isEmpty();
+    assertThat(dueAfter(1, JOB, KEEPER)).containsExactly(JOB);
   }
 
   @Test
