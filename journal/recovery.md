@@ -42,6 +42,10 @@ answers, told in [call-operator.md](call-operator.md).
 - The fault check saw 236 inputs answered for a `LIMIT 138` that was replayed after a pause of all nodes. Either unread
   replies were thrown away or the replay took other rows; the record could not tell which. Against the second, calls now
   wait until the LIMIT has all its rows, and from then on a lost worker is ignored.
+- I had left a worker that loses only the store to the S3 client's timeouts. On separate machines, with its packets
+  dropped for 25 s, every query that touched it waited all 25 s. Shorter timeouts would fail everything in a short outage
+  of the store itself. So a worker reports how long it has heard nothing, and the coordinator moves its work, but for no
+  more than a quarter of the workers.
 - A write failed the moment its only worker had drained, though a new statement would have waited 15 s. The test for
   joining and draining found it (7ba21a2).
 - A restarted worker spent 1.5 s loading classes before its first row. Each node now writes and scans a small table in

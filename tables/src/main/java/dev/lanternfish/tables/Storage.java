@@ -7,6 +7,7 @@ import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -19,13 +20,14 @@ import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 
 /** A node's access to the rows of tables and files. Thread-safe; methods block. */
 public final class Storage implements Scanner, AutoCloseable {
-  private final ObjectStore store;
+  private final WatchedStore store;
   private final Locations locations;
   private final MetadataFiles metadata;
   private final TableScanner tableScanner;
@@ -34,8 +36,8 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
   public Storage(ObjectStore store, S3Settings s3) {
-    this.store = store;
-    locations = new Locations(store, s3);
+    this.store = new WatchedStore(store);
+    locations = new Locations(this.store, s3);
     metadata = new MetadataFiles(locations);
     ParquetFiles parquet = new ParquetFiles(locations);
     Estimator estimator = new Estimator(parquet);
@@ -98,6 +100,11 @@ public final class Storage implements Scanner, AutoCloseable {
   @Override
   public void close() {
     locations.close();
+  }
+
+  /** See {@link WatchedStore#silence}. */
+  public Duration storeSilence() {
+    return store.silence();
   }
 
   ObjectStore store() {

@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.protocol;
 
 import dev.lanternfish.core.model.Answer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  * How an assignment stands.
  *
  * @param ended whether its tasks have all finished, or have failed or been stopped
+ * @param storeSilence how long the node has waited for any answer from the store
  */
 public record Report(
-    boolean ended, @Nullable Failure failure, long bufferedBytes, List<Task> tasks) {
-  public static final Report NOTHING_YET = new Report(false, null, 0, List.of());
+    boolean ended,
+    @Nullable Failure failure,
+    long bufferedBytes,
+    Duration storeSilence,
+    List<Task> tasks) {
+  public static final Report NOTHING_YET = new Report(false, null, 0, Duration.ZERO, List.of());
 
   /**
    * @param processedRows rows scanned, less the share that still waits for answers
@@ -27,6 +33,6 @@ public record Report(
       List<byte[]> pages) {}
 
   public static Report failed(Failure failure) {
-    return new Report(true, failure, 0, List.of());
+    return new Report(true, failure, 0, Duration.ZERO, List.of());
   }
 }

@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Failure;
@@ -60,6 +61,7 @@ final class Placement {
             : statement.node.rpc().call(node, TaskMethods.POLL, id);
     polled
         .exceptionally(thrown -> Report.failed(Failure.of(thrown, node)))
+        .thenApply(this::giveUpIfCutOff)
         .thenAccept(
             latest -> {
               report = latest;
@@ -70,6 +72,26 @@ final class Placement {
                 poll();
               }
             });
+  }
+
+  /** Requests to a store that drops packets take minutes to fail, and other workers may be fine. */
+  private Report giveUpIfCutOff(Report latest) {
+    if (latest.ended()
+        || isLocal()
+        || latest.storeSilence().compareTo(statement.storePatience()) < 0) {
+      return latest;
+    }
+    if (!statement.workers.tryLeaveOut(node) || !statement.replayable) {
+      return latest;
+    }
+    stop();
+    return Report.failed(
+        new Failure(
+            Failure.Cause.STORE_SILENT,
+            node,
+            SqlState.IO_ERROR,
+            "%s has had no answer from the store for %d s"
+                .formatted(node, latest.storeSilence().toSeconds())));
   }
 
   @Nullable Split nextSplit(int fragment) {

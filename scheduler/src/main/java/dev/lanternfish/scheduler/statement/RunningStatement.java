@@ -82,6 +82,7 @@ final class RunningStatement implements Execution {
         if (current.failure.isDone()) {
           recover(current);
         } else if (page != null && !writes) {
+          statement.replayable = false;
           returnedRows += page.getPositionCount();
           return page;
         } else if (page != null) {
@@ -194,7 +195,7 @@ final class RunningStatement implements Execution {
     if (!failure.retryable() || (usedUp && failure.cause() != Failure.Cause.NODE_LOST)) {
       throw failure.toException();
     }
-    if (usedUp || returnedRows > 0 || (statement.readsCoordinatorRows() && lost.wasStarted())) {
+    if (usedUp || (!statement.replayable && lost.wasStarted())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "%s; the statement could not go on and has changed nothing, so it can be run again"

@@ -20,6 +20,8 @@ import java.util.Map;
 /** What all the attempts at one plan share. */
 final class Statement {
   private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
+  private static final Duration QUERY_STORE_PATIENCE = Duration.ofSeconds(4);
+  private static final Duration JOB_STORE_PATIENCE = Duration.ofSeconds(10);
   private static final int JOB_LOSSES = 10;
   private static final int QUERY_LOSSES = 5;
 
@@ -33,6 +35,9 @@ final class Statement {
   /** Replaced, if at all, before the first attempt. */
   Demand demand = Demand.all();
 
+  /** False once rows have been returned, or if its input can be read only once. */
+  volatile boolean replayable;
+
   /** The LIMIT promise's W x B, which model predicates and hedges share. */
   final long limitSlack;
 
@@ -45,6 +50,7 @@ final class Statement {
     this.plan = plan;
     this.context = context;
     this.rows = rows;
+    this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
     this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
   }
@@ -74,7 +80,7 @@ final class Statement {
         .anyMatch(each -> each.placement() != Fragment.Placement.COORDINATOR);
   }
 
-  boolean readsCoordinatorRows() {
+  private boolean readsCoordinatorRows() {
     return plan.fragments().stream()
         .flatMap(fragment -> fragment.scan().stream())
         .anyMatch(scan -> scan.source() instanceof ScanSource.Coordinator);
@@ -89,6 +95,14 @@ final class Statement {
    */
   boolean waitsForWorkers(long sinceNanos) {
     return context.job() || System.nanoTime() - sinceNanos < WAIT_FOR_WORKERS.toNanos();
+  }
+
+  /**
+   * How long a worker may hear nothing from the store before its work moves. A job has more to
+   * lose.
+   */
+  Duration storePatience() {
+    return context.job() ? JOB_STORE_PATIENCE : QUERY_STORE_PATIENCE;
   }
 
   static SqlException noWorker() {

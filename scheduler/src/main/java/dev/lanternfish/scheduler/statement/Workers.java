@@ -68,10 +68,28 @@ final class Workers {
         .isPresent();
   }
 
+  /**
+   * Keeps all statements off a worker whose store is silent, unless so many are in that state that
+   * the store itself must be at fault. Then moving their work would only waste it.
+   */
+  boolean tryLeaveOut(Peer worker) {
+    synchronized (blamedByAll) {
+      blamedByAll.values().removeIf(blame -> !blame.isNewerThan(blame.lasts()));
+      int active = membership.activeWorkers().size();
+      if (!blamedByAll.containsKey(worker)
+          && blamedByAll.size() >= Math.min(active - 1, Math.ceilDiv(active, 4))) {
+        return false;
+      }
+      blamedByAll.put(worker, new Blame(System.nanoTime(), AFTER_STORE_FAILURE));
+      return true;
+    }
+  }
+
   void blame(Failure failure) {
     Duration lasts = failure.cause() == Failure.Cause.NODE_LOST ? AFTER_LOSS : AFTER_STORE_FAILURE;
-    blamedByAll.values().removeIf(blame -> !blame.isNewerThan(blame.lasts()));
-    (failure.cause() == Failure.Cause.STORE_SILENT ? blamedByAll : blamed)
-        .put(failure.node(), new Blame(System.nanoTime(), lasts));
+    blamed.put(failure.node(), new Blame(System.nanoTime(), lasts));
+    if (failure.cause() == Failure.Cause.STORE_SILENT) {
+      tryLeaveOut(failure.node());
+    }
   }
 }

@@ -110,6 +110,7 @@ final class HostedTasks {
         over,
         over && ended.isCompletedExceptionally() ? Failure.of(ended.exceptionNow(), self) : null,
         tasks.stream().mapToLong(Task::bufferedBytes).sum(),
+        site.node().storage().storeSilence(),
         tasks.stream().map(Task::report).toList());
   }
 }

@@ -211,6 +211,23 @@ class SchedulerTest {
   }
 
   @Test
+  void aQueryLeavesAWorkerWhoseStoreNeverAnswers() {
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    addWorker().beforeDataFile =
+        () -> {
+          stuck.complete(null);
+          released.join();
+        };
+    CompletableFuture<List<List<Object>>> rows =
+        read(start(new Limit(numbers, 0, 5), root -> new Limit(root, 0, 5)), TYPES);
+    stuck.join();
+    TestNode healthy = addWorker();
+    assertThat(rows.join()).hasSize(5);
+    assertAllRows(read(start(numbers, root -> root), TYPES));
+    assertThat(healthy.dataFilesRead).hasSize(FILES);
+  }
+
+  @Test
   void aStoreThatNoWorkerReachesFailsTheStatementWithItsOwnError() {
     for (int i = 0; i < 3; i++) {
       addWorker().beforeDataFile = SchedulerTest::cutOff;

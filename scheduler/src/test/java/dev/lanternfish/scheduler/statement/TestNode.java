@@ -57,11 +57,25 @@ final class TestNode implements AutoCloseable {
 
     @Override
     public Reader open(String key) {
-      if (key.endsWith(".parquet")) {
-        beforeDataFile.run();
-        dataFilesRead.add(key);
-      }
-      return shared.open(key);
+      Reader reader = shared.open(key);
+      return new Reader() {
+        private boolean first = key.endsWith(".parquet");
+
+        @Override
+        public void readFully(long position, byte[] buffer, int offset, int length) {
+          if (first) {
+            first = false;
+            beforeDataFile.run();
+            dataFilesRead.add(key);
+          }
+          reader.readFully(position, buffer, offset, length);
+        }
+
+        @Override
+        public void close() {
+          reader.close();
+        }
+      };
     }
 
     @Override

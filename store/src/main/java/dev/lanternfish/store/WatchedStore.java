@@ -1,0 +1,143 @@
+package dev.lanternfish.store;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Tells that a store has stopped answering, long before a request to it times out. */
+public final class WatchedStore implements ObjectStore {
+  private static final class Wait implements AutoCloseable {
+    final long startNanos = System.nanoTime();
+    final Set<Wait> open;
+
+    Wait(Set<Wait> open) {
+      this.open = open;
+      open.add(this);
+    }
+
+    @Override
+    public void close() {
+      open.remove(this);
+    }
+  }
+
+  private final ObjectStore store;
+  private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private volatile long answeredNanos = System.nanoTime();
+
+  public WatchedStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** For how long some request has been open with no answer to it or to any other. */
+  public Duration silence() {
+    long now = System.nanoTime();
+    long longest = waits.stream().mapToLong(wait -> now - wait.startNanos).max().orElse(0);
+    return Duration.ofNanos(Math.min(longest, now - answeredNanos));
+  }
+
+  private <T> T ask(Supplier<T> request) {
+    try (Wait _ = new Wait(waits)) {
+      T answer = request.get();
+      answeredNanos = System.nanoTime();
+      return answer;
+    }
+  }
+
+  private void tell(Runnable request) {
+    ask(
+        () -> {
+          request.run();
+          return true;
+        });
+  }
+
+  @Override
+  public String uri(String key) {
+    return store.uri(key);
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    return ask(() -> store.get(key));
+  }
+
+  @Override
+  public Optional<Listed> stat(String key) {
+    return ask(() -> store.stat(key));
+  }
+
+  @Override
+  public void put(String key, byte[] content) {
+    tell(() -> store.put(key, content));
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) {
+    return ask(() -> store.putIfAbsent(key, content));
+  }
+
+  @Override
+  public List<Listed> list(String prefix) {
+    return store.list(prefix);
+  }
+
+  @Override
+  public void delete(String key) {
+    tell(() -> store.delete(key));
+  }
+
+  @Override
+  public void discardUploads(String prefix, Predicate<String> keys) {
+    store.discardUploads(prefix, keys);
+  }
+
+  @Override
+  public Reader open(String key) {
+    Reader reader = store.open(key);
+    return new Reader() {
+      @Override
+      public void readFully(long position, byte[] buffer, int offset, int length) {
+        tell(() -> reader.readFully(position, buffer, offset, length));
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  @Override
+  public Upload create(String key) {
+    Upload upload = store.create(key);
+    return new Upload() {
+      /** It may only fill a buffer, so its return is no answer. */
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        try (Wait _ = new Wait(waits)) {
+          upload.write(bytes, offset, length);
+        }
+      }
+
+      @Override
+      public void finish() {
+        tell(upload::finish);
+      }
+
+      @Override
+      public long retainedBytes() {
+        return upload.retainedBytes();
+      }
+
+      @Override
+      public void close() {
+        upload.close();
+      }
+    };
+  }
+}
