@@ -32,7 +32,7 @@ Seed 25919 was traced: the owner had its whole grant, and requests of a tenth of
 ## Does it catch bugs?
 
 CI plants nine around the real code, such as cooling from the send, a lease counted from its receipt, and a store with
-two winners. Each is caught within 70 seeds.
+two winners. Each is caught by some seed of the 2,000, most of them by one of the first 200.
 
 Thirteen more were made once in the source, each by removing one rule. With the first set of faults, two passed all
 2,000 schedules: a lease that outlasts its keeper's hold, and trusting a win without checking that it is the newest. Five

@@ -18,7 +18,7 @@ keeper failover. Everything below was measured on the real code in the simulatio
 
 ## Catching up after a late timer
 
-Worker stalls of 1 to 30 ms every 100 ms, 8 workers, 15,000 requests/s. An even 100 ms holds 1,500.
+Worker stalls of 1 to 30 ms every 100 ms, 8 workers, 15,000 requests/s. An even 100 ms holds 1,500. The guard was 2 ms.
 
 | catch-up allowed | used | busiest 100 ms | first 100 ms after idling |
 |---|---|---|---|
@@ -69,11 +69,11 @@ The first version is in `bab7dea`. Its weak cases, and what they became:
 
 | case | first version | now |
 |---|---|---|
-| real limit 50 of 100, refusals use up the window | 69.6% used, 2.3% refused | 92.4%, 0.75% |
-| real limit 7,500 of 15,000, likewise | 92.6%, 0.54% | 95.9%, 0.12% |
-| 20% refused at random | 77.6% used | 94.3% |
-| back to the quota after 30 s of refusing everything | 32 s | 12 s |
-| back to the quota after a halved limit lifts | 12 s | 22 s |
+| real limit 50 of 100, refusals use up the window | 69.6% used, 2.3% refused | 92.3%, 0.75% |
+| real limit 7,500 of 15,000, likewise | 92.6%, 0.54% | 96.4%, 0.18% |
+| 20% refused at random | 77.6% used | 94.4% |
+| back to the quota after 30 s of refusing everything | 32 s | 13 s |
+| back to the quota after a halved limit lifts | 12 s | 23 s |
 
 - Where refusals count, the accepted rate understates the limit. The cut now goes back to the last rate that was clean.
 - Learning the noise from every calm second crept upward at low rates, until 6.2% were refused in steady state. Above
@@ -81,6 +81,10 @@ The first version is in `bab7dea`. Its weak cases, and what they became:
 - A brake that grew with the share of refusals seemed gentler, and was worse: 1.5% refused against 0.5%, since it found
   a balance in which the gateway kept refusing. A fixed pause stayed.
 - Creeping near the known ceiling cut refusals by a third or more, and is why the climb back is slower.
+- On real processes, two refusals in a second that was slow for another reason halved the rate for 14 s. A few refusals
+  are now set against the recent peak. Doing that for all but heavy refusals made the first cut too shallow, and the
+  excess was learned as noise.
+- The case of 50 of 100 stays marginal: over 12 seeds, 91% used on average and 86% at worst, and up to 1.06% refused.
 
 On four real workers at 2,000 requests/s with the limit halved, 203 requests were refused in the first 10 s and 9 of
 24,000 in the next 25 s. The full rate was back 17 s after the limit lifted.
@@ -91,6 +95,13 @@ The first slack was a thousandth of the quota, on the guess that a freeze would 
 and the write. The first SIGSTOP of a real worker, on an overloaded machine, gave 507 requests in a second against a
 quota of 501, which is 8 over what was dealt and exactly one gathered write. A write now holds no more requests than the
 slack, and the slack grows to 8 by 2,000 requests/s. Twelve more freezes, over HTTP/1.1 and HTTP/2, put no second over.
+
+## The guard
+
+It began as 0.2% of the window, for clock drift. The fake model then stamped HTTP/1.1 arrivals by the kernel's 4 ms
+tick, and saw 2,002 in a second at a quota of 2,000 with no fault at all. That was the instrument's error, but a real
+gateway may keep time as coarsely, and its count is the one that matters. With a guard of 4 ms the same run's busiest
+second was 1,992, which is what is dealt. It costs 0.2% of the quota.
 
 ## Left as it is
 

@@ -22,8 +22,18 @@ final class Backoff {
 
   private static final double CAREFUL_CLIMB = 0.008;
 
-  /** Each try at a known limit costs a few refusals, so at a low rate tries are further apart. */
-  private static final double REQUESTS_BETWEEN_TRIES = 300;
+  /**
+   * At this multiple of the last cut's rate the limit has plainly lifted, and the climb grows
+   * faster.
+   */
+  private static final double FAR_PAST_CUT = 1.3;
+
+  private static final double FREE_CLIMB_GROWTH = 2;
+
+  /**
+   * Each try at a known limit costs some refusals, so the next waits for this many requests each.
+   */
+  private static final double REQUESTS_PER_REFUSAL = 100;
 
   private static final double LONGEST_REST_SECONDS = 10;
 
@@ -31,20 +41,27 @@ final class Backoff {
   private static final double HEAVY_SHARE = 0.3;
 
   private static final int HEAVY_COUNT = 4;
+  private static final double FEW_SHARE = 0.05;
 
   /** A gateway that refuses this share is shut, which says nothing about its limit. */
   private static final double SHUT_SHARE = 0.9;
 
+  /** How much of the highest rate sent is remembered from one second to the next. */
+  private static final double PEAK_MEMORY = 0.98;
+
   private final Noise noise = new Noise();
   private double rate;
   private double ceiling;
+  private double rateAfterCut;
   private double lastGoodRate;
+  private double recentPeak;
   private double climb = FIRST_CLIMB;
   private int restSeconds;
   private boolean settling;
 
   Backoff(double rate) {
     this.rate = rate;
+    this.rateAfterCut = rate;
   }
 
   /** The most requests a second, or {@code UNLIMITED}. */
@@ -63,6 +80,7 @@ final class Backoff {
       settling = false;
       return;
     }
+    recentPeak = Math.max(traffic.sentPerSecond(), recentPeak * PEAK_MEMORY);
     boolean heavy =
         traffic.refusedShare() >= HEAVY_SHARE
             && (traffic.refused() >= HEAVY_COUNT || rate < HEAVY_COUNT);
@@ -86,16 +104,25 @@ final class Backoff {
 
   private void cut(Traffic traffic, boolean heavy, double quotaRate) {
     // A few refusals in light traffic say little about the limit, so they at most halve the rate.
-    double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * traffic.sentPerSecond());
+    double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * recentPeak);
     double least = Math.max(LEAST_RATE, (heavy ? traffic.sentPerSecond() : allowed) / 2);
     boolean shut = traffic.refusedShare() >= SHUT_SHARE;
     boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
+    // A few refusals may come from a burst in a second that was slow for other reasons.
+    boolean few = traffic.refused() < HEAVY_COUNT || traffic.refusedShare() < FEW_SHARE;
+    double accepted =
+        (few && !heavy ? recentPeak : traffic.sentPerSecond()) - traffic.refusedPerSecond();
     // Where refusals use up the gateway's window too, far less is accepted than it could take.
-    ceiling = shut ? 0 : Math.max(traffic.acceptedPerSecond(), lastGoodRate);
+    ceiling = shut ? 0 : Math.max(accepted, lastGoodRate);
     rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
+    rateAfterCut = rate;
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
-    restSeconds = wasTry ? (int) Math.min(LONGEST_REST_SECONDS, REQUESTS_BETWEEN_TRIES / rate) : 0;
+    restSeconds =
+        wasTry
+            ? (int) Math.min(LONGEST_REST_SECONDS, REQUESTS_PER_REFUSAL * traffic.refused() / rate)
+            : 0;
     lastGoodRate = 0;
+    recentPeak = 0;
     settling = true;
   }
 
@@ -106,7 +133,8 @@ final class Backoff {
     }
     rate *= 1 + climb;
     boolean nearCeiling = Math.abs(rate - ceiling) < NEAR_CEILING * ceiling;
-    climb = Math.min(nearCeiling ? CAREFUL_CLIMB : FASTEST_CLIMB, climb * CLIMB_GROWTH);
+    climb *= rate > FAR_PAST_CUT * rateAfterCut ? FREE_CLIMB_GROWTH : CLIMB_GROWTH;
+    climb = Math.min(climb, nearCeiling ? CAREFUL_CLIMB : FASTEST_CLIMB);
     if (rate >= quotaRate) {
       rate = UNLIMITED;
       lastGoodRate = 0;

@@ -18,8 +18,8 @@ record Traffic(long sent, long refused, double sentPerSecond) {
     return refused == 0 ? 0 : refused / (double) Math.max(sent, refused);
   }
 
-  double acceptedPerSecond() {
-    return sentPerSecond * (1 - refusedShare());
+  double refusedPerSecond() {
+    return sentPerSecond * refusedShare();
   }
 
   /** Turns one owner's running totals into traffic, timed by that owner's own clock. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.protocol;
 
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
 import dev.lanternfish.core.model.Quota;
@@ -22,6 +23,11 @@ public enum Limit {
   /** Permits cool for this part of a window extra, in case the gateway's clock runs slower. */
   private static final int GUARD_DIVISOR = 500;
 
+  /**
+   * And for at least a tick of the kernel's coarse clock, by which a gateway may stamp arrivals.
+   */
+  private static final long LEAST_GUARD = 4 * MILLISECOND;
+
   private static final int LARGEST_WRITE = 8;
 
   private final long window;
@@ -34,7 +40,7 @@ public enum Limit {
 
   /** How long after its request arrived a permit can be used again. */
   public long cooling() {
-    return window + window / GUARD_DIVISOR;
+    return window == 0 ? 0 : window + Math.max(LEAST_GUARD, window / GUARD_DIVISOR);
   }
 
   /** The pace at which so many permits are used, each as soon as it has cooled. */

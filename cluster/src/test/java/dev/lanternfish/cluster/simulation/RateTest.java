@@ -183,6 +183,19 @@ class RateTest {
     assertThat(use).isGreaterThan(0.9);
   }
 
+  @Test
+  void twoRefusalsInASlowSecondCostLittle() {
+    start(perSecond(520), 8, () -> 100);
+    world.gateway.limit(0, false);
+    while (refused(world.gateway.inLast(SECOND)) < 2) {
+      world.time.runFor(MILLISECOND);
+    }
+    world.gateway.limit(Long.MAX_VALUE, false);
+    world.machines.forEach(machine -> machine.idleUntil = world.time.now() + 900 * MILLISECOND);
+    run(2);
+    assertThat(run(10).size() / 10.0 / 520).isGreaterThan(0.93);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 30})
   void recoversFromAGatewayThatRefusedEverything(int seconds) {
