@@ -8,7 +8,6 @@ import dev.lanternfish.store.ObjectStore;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -33,7 +32,7 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private static final long CAP_CHECK_SECONDS = 10;
   private static final long EXPIRY_HOURS = 6;
   private static final long CLOSE_SECONDS = 5;
-  private static final Duration LOAD_ROUND = Duration.ofSeconds(10);
+
   private static final int LOOKUPS_PER_BATCH = 1024;
 
   /** A question that is answered on the loop. */
@@ -125,7 +124,7 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private ShelfGate gate(Shelf shelf) {
     return new ShelfGate(
         loop,
-        LOAD_ROUND,
+        ShelfGate.ROUND,
         () -> ownedShards.apply(shelf.gateway()),
         new SegmentLoader(store, local, shelf),
         lookup -> enqueue(shelf, lookup));

@@ -55,10 +55,18 @@ final class Segment {
     }
   }
 
+  record Range(int from, int to) {}
+
   /**
-   * @param exhausted the shards that were asked for, and those that the file does not have
+   * Where some shards are in a file.
+   *
+   * @param exhausted those shards, and the ones that the file does not have
    */
-  record Contents(List<Entry> entries, BitSet exhausted) {}
+  record Selection(Shelf shelf, Name name, List<Range> ranges, BitSet exhausted) {
+    long bytes() {
+      return ranges.stream().mapToLong(range -> range.to() - range.from()).sum();
+    }
+  }
 
   private Segment() {}
 
@@ -90,43 +98,46 @@ final class Segment {
     return out.array();
   }
 
-  /** Leaves out what has expired. */
-  static Contents read(ObjectStore store, Shelf shelf, Name name, BitSet shards, long nowMillis) {
+  /** Reads the index. */
+  static Selection select(ObjectStore store, Shelf shelf, Name name, BitSet shards) {
     String key = shelf.prefix() + name;
-    try (ObjectStore.Reader reader = store.open(key)) {
-      ByteBuffer index = read(reader, 0, INDEX_BYTES);
-      if (index.getInt(0) != MAGIC_AND_VERSION) {
-        throw damaged(key);
-      }
-      BitSet exhausted = (BitSet) shards.clone();
-      List<Entry> entries = new ArrayList<>();
-      int from = INDEX_BYTES;
-      int to = INDEX_BYTES;
-      for (int shard = 0; shard < Deal.SHARDS; shard++) {
-        int start = index.getInt(slot(shard));
-        int end = index.getInt(slot(shard + 1));
-        if (start == end) {
-          exhausted.set(shard);
-        } else if (shards.get(shard)) {
-          if (from == to || start - to > BRIDGED_BYTES) {
-            decode(read(reader, from, to), shelf, key, entries);
-            from = start;
-          }
-          to = end;
-        }
-      }
-      decode(read(reader, from, to), shelf, key, entries);
-      entries.removeIf(
-          entry ->
-              !shards.get(entry.key().shard()) || entry.stored().expiresAtMillis() <= nowMillis);
-      return new Contents(entries, exhausted);
+    ByteBuffer index = read(store, key, new Range(0, INDEX_BYTES));
+    if (index.getInt(0) != MAGIC_AND_VERSION) {
+      throw damaged(key);
     }
+    BitSet exhausted = (BitSet) shards.clone();
+    List<Range> ranges = new ArrayList<>();
+    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+      int start = index.getInt(slot(shard));
+      int end = index.getInt(slot(shard + 1));
+      if (start == end) {
+        exhausted.set(shard);
+      } else if (shards.get(shard)) {
+        boolean near = !ranges.isEmpty() && start - ranges.getLast().to() <= BRIDGED_BYTES;
+        ranges.add(new Range(near ? ranges.removeLast().from() : start, end));
+      }
+    }
+    return new Selection(shelf, name, ranges, exhausted);
   }
 
-  private static ByteBuffer read(ObjectStore.Reader reader, int from, int to) {
-    byte[] bytes = new byte[to - from];
-    if (to > from) {
-      reader.readFully(from, bytes, 0, bytes.length);
+  /** Leaves out what has expired. */
+  static List<Entry> read(ObjectStore store, Selection selection, long nowMillis) {
+    String key = selection.shelf().prefix() + selection.name();
+    List<Entry> entries = new ArrayList<>();
+    for (Range range : selection.ranges()) {
+      decode(read(store, key, range), selection.shelf(), key, entries);
+    }
+    entries.removeIf(
+        entry ->
+            !selection.exhausted().get(entry.key().shard())
+                || entry.stored().expiresAtMillis() <= nowMillis);
+    return entries;
+  }
+
+  private static ByteBuffer read(ObjectStore store, String key, Range range) {
+    byte[] bytes = new byte[range.to() - range.from()];
+    try (ObjectStore.Reader reader = store.open(key)) {
+      reader.readFully(range.from(), bytes, 0, bytes.length);
     }
     return ByteBuffer.wrap(bytes);
   }

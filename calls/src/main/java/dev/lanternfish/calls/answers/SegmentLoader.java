@@ -1,31 +1,35 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.store.ObjectStore;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings one shelf's answers from the store to this node's disk, reading nothing twice. */
 final class SegmentLoader implements ShelfGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
-  private static final int READS_AT_ONCE = 3;
+  private static final int READS_AT_ONCE = 16;
+  private static final long BYTES_AT_ONCE = 8 << 20;
 
   /**
    * A segment can be merged away between the listing and the read, and its successor listed next.
    */
   private static final int PASSES = 3;
 
-  private record Read(Segment.Name name, BitSet taken, Optional<Segment.Contents> contents) {}
+  private record Read(Segment.Selection selection, List<Entry> entries) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
   private final Shelf shelf;
-  private final AtomicLong segmentsLoaded = new AtomicLong();
+  private final AtomicInteger segmentsLeft = new AtomicInteger();
 
   SegmentLoader(ObjectStore store, LocalAnswers local, Shelf shelf) {
     this.local = local;
@@ -40,8 +44,8 @@ final class SegmentLoader implements ShelfGate.Loader {
   }
 
   @Override
-  public long progress() {
-    return segmentsLoaded.get();
+  public int segmentsLeft() {
+    return segmentsLeft.get();
   }
 
   private synchronized void loadAll(BitSet shards) {
@@ -66,34 +70,54 @@ final class SegmentLoader implements ShelfGate.Loader {
             .filter(name -> name.expiresAtMillis() > now)
             .filter(name -> !missing(shards, local.taken(shelf, name)).isEmpty())
             .toList();
-    return names.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                READS_AT_ONCE, name -> read(name, local.taken(shelf, name), shards, now)))
-        .map(this::keep)
-        .reduce(true, Boolean::logicalAnd);
+    segmentsLeft.set(names.size());
+    for (List<Segment.Name> batch : Lists.partition(names, READS_AT_ONCE)) {
+      loadBatch(batch, shards, now);
+    }
+    return segmentsLeft.getAndSet(0) == 0;
   }
 
-  private Read read(Segment.Name name, BitSet taken, BitSet shards, long now) {
+  /** Round trips are what a load waits for, so many are open at once unless they bring a lot. */
+  private void loadBatch(List<Segment.Name> names, BitSet shards, long now) {
+    List<Segment.Selection> selections =
+        readAll(
+                names,
+                READS_AT_ONCE,
+                name ->
+                    Segment.select(store, shelf, name, missing(shards, local.taken(shelf, name))))
+            .toList();
+    long largest = selections.stream().mapToLong(Segment.Selection::bytes).max().orElse(0);
+    int atOnce = Math.clamp(BYTES_AT_ONCE / (largest + 1), 2, READS_AT_ONCE);
+    readAll(
+            selections,
+            atOnce,
+            selection -> new Read(selection, Segment.read(store, selection, now)))
+        .forEach(this::keep);
+  }
+
+  /** In the order given, and without those that fail. */
+  private static <T, R> Stream<R> readAll(List<T> sources, int atOnce, Function<T, R> reader) {
+    return sources.stream()
+        .gather(Gatherers.mapConcurrent(atOnce, source -> tryRead(source, reader)))
+        .flatMap(Optional::stream);
+  }
+
+  private static <T, R> Optional<R> tryRead(T source, Function<T, R> reader) {
     try {
-      return new Read(
-          name, taken, Optional.of(Segment.read(store, shelf, name, missing(shards, taken), now)));
+      return Optional.of(reader.apply(source));
     } catch (RuntimeException e) {
-      LOG.debug("could not read segment {}: {}", name, e.getMessage());
-      return new Read(name, taken, Optional.empty());
+      LOG.debug("could not read a segment: {}", e.getMessage());
+      return Optional.empty();
     }
   }
 
-  private boolean keep(Read read) {
-    read.contents()
-        .ifPresent(
-            contents -> {
-              local.put(contents.entries());
-              segmentsLoaded.incrementAndGet();
-              read.taken().or(contents.exhausted());
-              local.noteTaken(shelf, read.name(), read.taken());
-            });
-    return read.contents().isPresent();
+  private void keep(Read read) {
+    local.put(read.entries());
+    Segment.Name name = read.selection().name();
+    BitSet taken = local.taken(shelf, name);
+    taken.or(read.selection().exhausted());
+    local.noteTaken(shelf, name, taken);
+    segmentsLeft.decrementAndGet();
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-  private static final int SEGMENTS_PER_MERGE = 120;
-  private static final long MERGED_BYTES = 8 << 20;
+  private static final int SEGMENTS_PER_MERGE = 20;
+  private static final long MERGED_BYTES = 12 << 20;
 
   private record Written(Segment.Name name, long bytes) {}
 
@@ -88,7 +88,9 @@ final class SegmentWriter {
       long now = System.currentTimeMillis();
       List<Entry> entries = new ArrayList<>();
       for (Written part : parts) {
-        entries.addAll(Segment.read(store, shelf, part.name(), Segment.allShards(), now).entries());
+        entries.addAll(
+            Segment.read(
+                store, Segment.select(store, shelf, part.name(), Segment.allShards()), now));
       }
       write(shelf, entries);
       for (Written part : parts) {

@@ -8,9 +8,11 @@ import dev.lanternfish.net.Transport;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -24,12 +26,24 @@ class ShelfGateTest {
   }
 
   @AutoClose private final Transport transport = new Transport("test", 1);
-  private final List<AnswerStore.Lookup> passed = new CopyOnWriteArrayList<>();
-  private final AtomicLong checks = new AtomicLong();
+  private final Map<AnswerStore.Lookup, Integer> passedInRound = new ConcurrentHashMap<>();
+  private final AtomicInteger round = new AtomicInteger();
 
   @Test
-  void onlyALargeStatementWaitsOnAndOnlyWhileTheLoadMoves() {
-    ShelfGate.Loader stallsAfterThreeRounds =
+  void onlyALargeStatementWaitsForALongLoadAndOnlyWhileItMoves() {
+    holdBehind(at -> Math.max(900, 1001 - at));
+    assertThat(passedInRound)
+        .isEqualTo(Map.of(SMALL, 1, LARGE, 101 + ShelfGate.MOST_ROUNDS_WITHOUT_PROGRESS));
+  }
+
+  @Test
+  void aSmallStatementWaitsALittleForAShortLoad() {
+    holdBehind(_ -> ShelfGate.SEGMENTS_IN_A_SHORT_LOAD);
+    assertThat(passedInRound).containsEntry(SMALL, ShelfGate.MOST_ROUNDS_IF_SMALL);
+  }
+
+  private void holdBehind(IntUnaryOperator segmentsLeftInRound) {
+    ShelfGate.Loader endless =
         new ShelfGate.Loader() {
           @Override
           public CompletableFuture<Void> load(BitSet shards) {
@@ -37,26 +51,18 @@ class ShelfGateTest {
           }
 
           @Override
-          public long progress() {
-            return Math.min(3, checks.getAndIncrement());
+          public int segmentsLeft() {
+            return segmentsLeftInRound.applyAsInt(round.incrementAndGet());
           }
         };
-    List<Long> checksAtPassing = new CopyOnWriteArrayList<>();
     ShelfGate gate =
         new ShelfGate(
             transport.group().next(),
-            Duration.ofMillis(10),
+            Duration.ofMillis(1),
             Segment::allShards,
-            stallsAfterThreeRounds,
-            lookup -> {
-              checksAtPassing.add(checks.get());
-              passed.add(lookup);
-            });
-
+            endless,
+            lookup -> passedInRound.put(lookup, round.get()));
     transport.group().execute(() -> List.of(LARGE, SMALL).forEach(gate::pass));
-
-    await().until(() -> passed.size() == 2);
-    assertThat(passed).containsExactly(SMALL, LARGE);
-    assertThat(checksAtPassing).containsExactly(2L, 5L);
+    await().until(() -> passedInRound.size() == 2);
   }
 }
