@@ -28,5 +28,8 @@ SELECT to_tsvector('a')
 SELECT substr('ab'::bytea, 1)
 SELECT 'aa' ~ '(a)\1'
 SELECT 'infinity'::date
+SELECT count(*) FROM pg_stat_activity
+SELECT count(*) FROM information_schema.triggers
+SELECT current_time
 SELECT ARRAY[team, 'x'] FROM agents
 SELECT array_agg(coalesce(team, 'x')) FROM agents

@@ -73,7 +73,9 @@ final class ClusterCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       LocalCluster cluster = new LocalCluster(dir);
-      ClusterShape last = cluster.shape().orElse(ClusterShape.defaults(dir));
+      // The options of a first start that failed are not kept.
+      ClusterShape last =
+          cluster.shape().filter(_ -> cluster.wasServed()).orElse(ClusterShape.defaults(dir));
       cluster.up(
           new ClusterShape(
               requireNonNullElse(workers, last.workers()),

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -205,9 +206,12 @@ public final class DirectoryStore implements ObjectStore {
 
   static StoreException failure(String verb, Path path, IOException cause) {
     String reason =
-        cause instanceof AccessDeniedException
-            ? "permission denied"
-            : String.valueOf(cause.getMessage());
+        switch (cause) {
+          case AccessDeniedException _ -> "permission denied";
+          case FileAlreadyExistsException file when !file.getFile().equals(path.toString()) ->
+              file.getFile() + " is not a directory";
+          default -> String.valueOf(cause.getMessage());
+        };
     if (reason.contains("No space left") || reason.contains("quota exceeded")) {
       return StoreException.full(path.toString(), cause);
     }

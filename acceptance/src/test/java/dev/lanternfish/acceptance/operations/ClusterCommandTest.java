@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -68,6 +69,16 @@ class ClusterCommandTest {
       assertThat(scratch.cluster().nodes())
           .allSatisfy(node -> assertThat(node.status().up()).isFalse());
     }
+  }
+
+  @Test
+  void aStoreThatCannotBeUsedIsNamedAndNotRemembered() throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    Path file = Files.createFile(scratch.dir().resolve("file"));
+    assertThat(cluster("up", "--workers=1", port, "--store=" + file)).isOne();
+    assertThat(printed.toString()).containsIgnoringCase("not a directory");
+
+    assertThat(cluster("up", "--workers=1", port)).isZero();
   }
 
   @ParameterizedTest

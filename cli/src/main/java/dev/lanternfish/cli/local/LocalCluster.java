@@ -178,7 +178,8 @@ public final class LocalCluster {
     }
   }
 
-  private boolean wasServed() {
+  /** Whether it has come up at least once. */
+  public boolean wasServed() {
     return Files.exists(dir.resolve("env"));
   }
 

@@ -18,7 +18,8 @@ final class Unsupported {
       int4range int8range numrange daterange tsrange tstzrange range_agg array_fill array_shuffle array_sample xmlagg xpath
       normalize is_normalized to_ascii unistr parse_ident convert get_byte set_byte get_bit set_bit bit_count
       sind cosd tand cotd asind acosd atand atan2d asinh acosh atanh erf erfc setseed random_normal
-      date_add date_subtract timeofday nextval currval setval lastval pg_sleep pg_input_is_valid
+      date_add date_subtract timeofday nextval currval setval lastval pg_sleep pg_input_is_valid current_time hashtext
+      has_database_privilege has_schema_privilege has_column_privilege pg_database_size pg_column_size pg_advisory_lock txid_current
       """;
 
   private static final List<String> OVERLOADS =

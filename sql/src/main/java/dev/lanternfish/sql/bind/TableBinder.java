@@ -11,11 +11,14 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A name in FROM: a WITH query, a view or a table. */
 final class TableBinder {
+  private static final Set<String> CATALOG_SCHEMAS = Set.of("pg_catalog", "information_schema");
+
   private TableBinder() {}
 
   static Source bind(FromItem.TableName table, Scope scope) {
@@ -37,18 +40,24 @@ final class TableBinder {
   }
 
   static Relation find(QualifiedName name, Environment environment) {
-    Relation relation =
-        environment
-            .catalog()
-            .relation(name)
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    Relation relation = environment.catalog().relation(name).orElseThrow(() -> missing(name));
     if (!environment.stored()) {
       environment.findings().relations().add(relation.name());
     }
     return relation;
+  }
+
+  /**
+   * Only part of PostgreSQL's catalog is here, so a name in it is more likely missing than wrong.
+   */
+  private static SqlException missing(QualifiedName name) {
+    boolean inCatalog =
+        name.schema() == null
+            ? name.name().startsWith("pg_")
+            : CATALOG_SCHEMAS.contains(name.schema());
+    return inCatalog
+        ? SqlException.unsupported("the catalog table \"" + name + "\"")
+        : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
   static Output scan(ScanSource source) {

@@ -76,7 +76,7 @@ public final class CopyFormat {
                       "empty_rows"),
                   true);
           case "binary" -> throw SqlException.unsupported("COPY's binary format");
-          default -> throw TextOptions.invalid("format", "must be text or csv");
+          default -> throw TextOptions.invalid("format", "must be text, csv or binary");
         };
     format.check();
     return format;
