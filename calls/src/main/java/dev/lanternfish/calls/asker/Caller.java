@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One task's asks. Checking and hashing happen on the task's threads, and the rest on the loop. */
@@ -30,7 +29,6 @@ final class Caller implements ModelCaller {
   private final Map<Integer, Inquiry> inquiries = new ConcurrentHashMap<>();
   private volatile @Nullable SqlException failure;
   private volatile double queueMillis;
-  private final AtomicLong paidAnswers = new AtomicLong();
 
   Caller(Asker asker, StatementContext statement) {
     this.asker = asker;
@@ -90,8 +88,9 @@ final class Caller implements ModelCaller {
   }
 
   @Override
-  public long paidAnswers() {
-    return paidAnswers.get();
+  public long paidAnswers(CallSite site) {
+    Inquiry inquiry = inquiries.get(site.id());
+    return inquiry == null ? 0 : inquiry.paidAnswers.get();
   }
 
   @Override
@@ -104,8 +103,7 @@ final class Caller implements ModelCaller {
     asker.loop.execute(() -> fail(new SqlException(SqlState.QUERY_CANCELED, "the task has ended")));
   }
 
-  void paid(int millis) {
-    paidAnswers.incrementAndGet();
+  void waited(int millis) {
     queueMillis += (millis - queueMillis) * SMOOTHING;
   }
 

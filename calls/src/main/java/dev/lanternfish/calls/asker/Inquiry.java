@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's asks at one call site, spread over a lane to each owner. */
@@ -28,6 +29,7 @@ final class Inquiry {
 
   final Caller caller;
   final CallSite site;
+  final AtomicLong paidAnswers = new AtomicLong();
   private final Asker asker;
   private final Map<OwnerLink, Lane> lanes = new HashMap<>();
   private List<Ask> unrouted = new ArrayList<>();
@@ -105,7 +107,8 @@ final class Inquiry {
   void answered(Ask ask, Frame.Answered frame) {
     inOutage = false;
     if (frame.source() == Frame.Source.PAID) {
-      caller.paid(frame.queueMillis());
+      paidAnswers.incrementAndGet();
+      caller.waited(frame.queueMillis());
     }
     switch (frame.result()) {
       case Result.Failure(Answer.Reason reason, String message) ->

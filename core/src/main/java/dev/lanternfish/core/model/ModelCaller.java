@@ -16,10 +16,10 @@ public interface ModelCaller extends AutoCloseable {
    */
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
-  /** How many of its answers so far came from a request that the ask itself caused. */
-  long paidAnswers();
+  /** How many of a site's answers so far came from a request that the ask itself caused. */
+  long paidAnswers(CallSite site);
 
-  /** How long the recent ones among those waited at their owners for a permit, smoothed. */
+  /** How long recent paid answers waited at their owners for a permit, smoothed. */
   long queueMillis();
 
   /** Withdraws every call that is still open. */

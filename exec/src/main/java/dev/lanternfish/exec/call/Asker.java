@@ -1,11 +1,11 @@
 package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.expr.key.Hashing;
 import io.trino.spi.Page;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies rows out of their page and makes their calls for one step. */
@@ -35,7 +35,7 @@ final class Asker {
         questions.stream().map(question -> question.argumentsOf(wide)).toList();
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
     long growth = 0;
-    double cost = 0;
+    long[] tokens = new long[questions.size()];
     for (int position = 0; position < rows.size(); position++) {
       WaitingRow row = rows.get(position);
       row.stop = stop;
@@ -52,13 +52,15 @@ final class Asker {
         if (values != null) {
           long textBytes = AnswerRoom.sizeOf(values.getFirst());
           bytes += textBytes;
-          cost += cost(questions.get(i).site().model(), textBytes / BYTES_PER_TOKEN);
+          tokens[i] += textBytes / BYTES_PER_TOKEN;
           send(row, i, questions.get(i), values);
         }
       }
       growth += bytes - row.bytes;
       row.bytes = bytes;
     }
+    double cost =
+        IntStream.range(0, tokens.length).mapToDouble(i -> cost(questions.get(i), tokens[i])).sum();
     route.order().asked(stop.step(), rows.size(), cost);
     return growth;
   }
@@ -69,7 +71,10 @@ final class Asker {
         .whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
   }
 
-  private static double cost(Model model, long tokens) {
-    return model.cost(tokens, 0) + tokens * UNPRICED_TOKEN_COST;
+  /** Answers that are shared or stored are free. */
+  private double cost(Question question, long tokens) {
+    double paidShare =
+        Math.min(1, (caller.paidAnswers(question.site()) + 1.0) / (question.answered() + 1));
+    return paidShare * (question.site().model().cost(tokens, 0) + tokens * UNPRICED_TOKEN_COST);
   }
 }

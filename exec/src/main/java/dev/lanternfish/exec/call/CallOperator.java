@@ -6,11 +6,13 @@ import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import io.trino.spi.Page;
@@ -47,6 +49,7 @@ final class CallOperator implements Operator {
   private final ModelCall node;
   private final ModelSettings settings;
   private final ModelCaller caller;
+  private final List<CallSite> sites;
   private final CallCounters counters;
   private final Demand demand;
   private final long slack;
@@ -91,6 +94,7 @@ final class CallOperator implements Operator {
     trialRows =
         route.order().hasChoice() ? (long) TRIAL_SUB_BATCHES * settings.subBatch() : Limit.ALL;
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
+    sites = node.asks().stream().map(Ask::site).distinct().toList();
     caller = environment.callers().get();
     asker = new Asker(caller, route, inbox);
   }
@@ -202,7 +206,7 @@ final class CallOperator implements Operator {
       byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
     }
     byStop.forEach(this::judge);
-    long paid = caller.paidAnswers() - paidAnswers;
+    long paid = sites.stream().mapToLong(caller::paidAnswers).sum() - paidAnswers;
     paidAnswers += paid;
     window.answered(answers, paid, waitedRows, caller.queueMillis());
     return true;

@@ -26,6 +26,7 @@ final class Question {
   private final Selector arguments;
   private final List<SqlType> types;
   private final AnswerRoom room;
+  private long answered;
 
   /**
    * @param column where its answer goes in the wide row; the reason for a failure is next
@@ -40,6 +41,10 @@ final class Question {
 
   CallSite site() {
     return site;
+  }
+
+  long answered() {
+    return answered;
   }
 
   AnswerRoom room() {
@@ -87,6 +92,7 @@ final class Question {
       if (value != null) {
         room.observe(AnswerRoom.sizeOf(value));
       }
+      answered += answer == null ? 0 : 1;
       values.add(value);
       reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : null);
     }

@@ -262,6 +262,14 @@ class CallOperatorTest {
   }
 
   @Test
+  void aPredicateWhoseAnswersAreStoredMovesFirst() throws Exception {
+    caller.storedSite = 2;
+    start(10_000, List.of(multiplesOf(3, 2), multiplesOf(2, 4)), List.of(0), false, Limit.ALL);
+    assertThat(task.readAll()).hasSize(1667);
+    assertThat(caller.texts(3)).hasSizeLessThan(6000);
+  }
+
+  @Test
   void theNullPolicyGivesNullAndTheReason() throws Exception {
     settings =
         new ModelSettings(

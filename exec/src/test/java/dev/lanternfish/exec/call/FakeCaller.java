@@ -2,6 +2,8 @@ package dev.lanternfish.exec.call;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
@@ -22,8 +24,13 @@ final class FakeCaller implements ModelCaller {
   final AtomicInteger closes = new AtomicInteger();
   private final Queue<Asked> asked = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+  private final Multiset<Integer> callsBySite = ConcurrentHashMultiset.create();
   private final Random random = new Random(1);
   private final BiFunction<CallSite, String, Answer> answers;
+
+  /** A site whose answers are all free. */
+  volatile int storedSite = -1;
+
   private Predicate<String> holds = _ -> false;
 
   FakeCaller(BiFunction<CallSite, String, Answer> answers) {
@@ -52,6 +59,7 @@ final class FakeCaller implements ModelCaller {
       CallSite site, List<Object> arguments, long sample) {
     String text = ((Slice) arguments.getFirst()).toStringUtf8();
     asked.add(new Asked(site.id(), text.substring(0, Math.min(text.length(), 20))));
+    callsBySite.add(site.id());
     CompletableFuture<Answer> answer = new CompletableFuture<>();
     Runnable reply =
         () ->
@@ -68,8 +76,8 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
-  public long paidAnswers() {
-    return 0;
+  public long paidAnswers(CallSite site) {
+    return site.id() == storedSite ? 0 : callsBySite.count(site.id());
   }
 
   @Override
