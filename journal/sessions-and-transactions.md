@@ -18,6 +18,10 @@ The first version had a flaw, found by reading and not by a test: COPY's input i
 which could still be waiting on the connection after the statement had failed, and would have taken the client's next
 query. Closing the stream now withdraws that read.
 
+A limit on one message's size was not enough. Eight clients that each sent a 30 MB statement, within every limit, ran a
+1 GB coordinator out of heap. Large messages now take turns at a third of the heap, weighted by a guess at what they grow
+to. Statements that a session keeps prepared are not counted.
+
 Prepared statements and portals live in the session and not in the protocol server, because psycopg declares a cursor in
 SQL and then describes it through the protocol.
 

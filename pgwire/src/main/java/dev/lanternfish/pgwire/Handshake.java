@@ -49,7 +49,7 @@ final class Handshake {
     try {
       // A client asks for each kind of encryption at most once before its real first message.
       for (int attempt = 0; attempt < 3; attempt++) {
-        Message first = Message.readBody(Message.STARTUP, in, MAX_MESSAGE_BYTES);
+        Message first = Message.read(Message.STARTUP, in, MAX_MESSAGE_BYTES);
         int code = first.integer();
         switch (code) {
           case SSL_REQUEST -> startTls();
@@ -147,7 +147,7 @@ final class Handshake {
 
   private Message awaitPasswordMessage() throws IOException {
     out.flush();
-    Message message = Message.read(in, MAX_MESSAGE_BYTES);
+    Message message = Message.read((char) in.readUnsignedByte(), in, MAX_MESSAGE_BYTES);
     if (message.type() != 'p') {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
     }

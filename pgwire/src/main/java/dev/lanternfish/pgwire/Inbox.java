@@ -22,11 +22,15 @@ final class Inbox implements AutoCloseable {
   private static final Message TERMINATE = new Message('X', ByteBuffer.allocate(0));
 
   private final Queue<Message> messages = new ArrayDeque<>();
+  private final MessageMemory.Share memory;
   private long bytes;
+  private boolean reading;
+  private boolean closed;
   private boolean ended;
   private volatile @Nullable SqlException refusal;
 
-  Inbox(DataInputStream in, Runnable onGone) {
+  Inbox(DataInputStream in, MessageMemory.Share memory, Runnable onGone) {
+    this.memory = memory;
     Thread.ofVirtual().name("pgwire-reader").start(() -> readAll(in, onGone));
   }
 
@@ -39,6 +43,9 @@ final class Inbox implements AutoCloseable {
    * As {@link #take()}, but gives a Terminate once withdrawn. Call {@link #wake} when that is so.
    */
   synchronized Message take(BooleanSupplier withdrawn) {
+    if (messages.isEmpty() && !reading) {
+      memory.release();
+    }
     awaitUntil(() -> ended || !messages.isEmpty() || withdrawn.getAsBoolean());
     Message message = withdrawn.getAsBoolean() ? null : messages.poll();
     if (message == null) {
@@ -63,15 +70,32 @@ final class Inbox implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    closed = true;
+    end();
+  }
+
+  /** The memory is released by whichever of the reader and the session ends last. */
+  private synchronized void end() {
     ended = true;
+    if (closed && !reading) {
+      memory.release();
+    }
     notifyAll();
+  }
+
+  private synchronized void setReading(boolean now) {
+    reading = now;
   }
 
   private void readAll(DataInputStream in, Runnable onGone) {
     try {
       boolean open = true;
       while (open) {
-        open = add(Message.read(in, MAX_MESSAGE_BYTES));
+        char type = (char) in.readUnsignedByte();
+        int length = Message.readLength(in, MAX_MESSAGE_BYTES);
+        setReading(true);
+        memory.cover(type, length);
+        open = add(Message.readBody(type, in, length));
       }
     } catch (SqlException e) {
       refusal = e;
@@ -79,7 +103,8 @@ final class Inbox implements AutoCloseable {
       // The connection has closed, at one end or the other.
     } finally {
       onGone.run();
-      close();
+      setReading(false);
+      end();
     }
   }
 
@@ -87,6 +112,7 @@ final class Inbox implements AutoCloseable {
   private synchronized boolean add(Message message) {
     awaitUntil(() -> ended || bytes < READ_AHEAD_BYTES);
     messages.add(message);
+    reading = false;
     bytes += weight(message);
     notifyAll();
     return !ended;

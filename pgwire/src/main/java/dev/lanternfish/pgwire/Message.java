@@ -1,16 +1,14 @@
 package dev.lanternfish.pgwire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.value.Texts;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,11 +18,12 @@ record Message(char type, ByteBuffer body) {
   /** The type of a start-up message, which has none on the wire. */
   static final char STARTUP = 0;
 
-  static Message read(DataInputStream in, int maxBytes) throws IOException {
-    return readBody((char) in.readUnsignedByte(), in, maxBytes);
+  /** Reads what follows the type. */
+  static Message read(char type, DataInputStream in, int maxBytes) throws IOException {
+    return readBody(type, in, readLength(in, maxBytes));
   }
 
-  static Message readBody(char type, DataInputStream in, int maxBytes) throws IOException {
+  static int readLength(DataInputStream in, int maxBytes) throws IOException {
     int length = in.readInt() - Integer.BYTES;
     if (length < 0) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
@@ -34,6 +33,10 @@ record Message(char type, ByteBuffer body) {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a message of " + length + " bytes is over the limit of " + maxBytes);
     }
+    return length;
+  }
+
+  static Message readBody(char type, DataInputStream in, int length) throws IOException {
     // Allocates as the bytes arrive, so a false length costs nothing.
     byte[] body = in.readNBytes(length);
     if (body.length < length) {
@@ -66,12 +69,9 @@ record Message(char type, ByteBuffer body) {
   }
 
   String text(int length) {
-    try {
-      return UTF_8.newDecoder().decode(bytes(length).toByteBuffer()).toString();
-    } catch (CharacterCodingException e) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", e);
-    }
+    Slice text = bytes(length);
+    Texts.checkUtf8(text);
+    return text.toStringUtf8();
   }
 
   Slice bytes(int length) {

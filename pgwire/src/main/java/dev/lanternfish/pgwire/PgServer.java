@@ -35,6 +35,8 @@ public final class PgServer implements AutoCloseable {
   private final ServerSocket listener;
   private final SSLContext tls;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final MessageMemory memory =
+      new MessageMemory(Runtime.getRuntime().maxMemory() / 3, Duration.ofMinutes(1));
   private final Semaphore sessions = new Semaphore(MAX_CONNECTIONS);
 
   /** Takes the port. Clients wait until {@link #serve} is called. */
@@ -129,7 +131,7 @@ public final class PgServer implements AutoCloseable {
       return;
     }
     var gone = new CompletableFuture<Boolean>();
-    try (var inbox = new Inbox(login.in(), () -> gone.complete(true))) {
+    try (var inbox = new Inbox(login.in(), memory.new Share(), () -> gone.complete(true))) {
       var client = new WireClient(inbox, login.out(), () -> closeQuietly(socket));
       try (Session session =
           backend.open(login.user(), login.database(), login.settings(), client)) {
