@@ -14,3 +14,4 @@ SELECT i, count(*) OVER (ORDER BY price RANGE BETWEEN 1 PRECEDING AND 0.5 FOLLOW
 SELECT ntile(0) OVER () FROM sample
 SELECT i, price, label FROM sample ORDER BY label DESC NULLS LAST, price, ragged DESC, i
 SELECT i FROM sample ORDER BY moment - day, i LIMIT 7
+SELECT i, jsonb_object_agg(label, i) FILTER (WHERE label IS NOT NULL) OVER (ORDER BY i ROWS 2 PRECEDING) FROM sample

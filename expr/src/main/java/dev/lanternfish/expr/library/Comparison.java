@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -65,8 +66,7 @@ public enum Comparison implements Kernel {
           "O, T[]",
           row -> {
             Comparator<Object> order = Ordering.ofValues(row.type(0));
-            return (left, right) -> comparison.outcome(order.compare(left, right)) == 1;
-          });
+            return (left, right) -> comparison.outcome(order.compare(left, right)) == 1; }).forEach(Overload::neverFails);
     }
     library.alias("!=", "<>");
     library

@@ -35,9 +35,9 @@ public final class DateReader {
   private int offsetSign;
   private int offsetMinutes;
 
-  public DateReader(String text, String template) {
+  public DateReader(String text, DateTemplate template) {
     this.text = text;
-    List<DateTemplate.Token> tokens = DateTemplate.parse(template);
+    List<DateTemplate.Token> tokens = template.tokens();
     for (int i = 0; i < tokens.size() && position < text.length(); i++) {
       read(tokens.get(i), i + 1 < tokens.size() && !WORDS.contains(tokens.get(i + 1).name()));
     }

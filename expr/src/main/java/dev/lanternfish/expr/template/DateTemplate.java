@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** A template such as {@code YYYY-MM-DD}, taken apart. */
-final class DateTemplate {
+public record DateTemplate(List<Token> tokens) {
   private static final String FIELDS =
       "HH24|HH12|HH|MI|MS|US|FF[1-6]|SSSSS?|SS|[AP]M|[AP]\\.M\\.|Y,YYY|Y{1,4}|IDDD|ID|IW|IY{0,3}|BC|AD|B\\.C\\.|A\\.D\\.|MONTH|MON|MM|DAY|DY|D{1,3}|WW?|CC|J|Q|RM|TZH|TZM|TZ|OF";
   private static final Pattern TOKEN =
@@ -26,12 +26,11 @@ final class DateTemplate {
    * @param trimmed whether FM turns off padding
    * @param ordinal TH, th or empty
    */
-  record Token(String name, String text, boolean trimmed, String ordinal) {}
+  public record Token(String name, String text, boolean trimmed, String ordinal) {}
 
-  private DateTemplate() {}
+  
 
-  static List<Token> parse(String template) {
-    return TOKEN
+  public static DateTemplate parse(String template) { return new DateTemplate(TOKEN
         .matcher(template)
         .results()
         .map(
@@ -51,6 +50,6 @@ final class DateTemplate {
                           : Objects.requireNonNullElse(token.group(6), "");
               return new Token("", literal, false, "");
             })
-        .toList();
+        .toList());
   }
 }

@@ -38,7 +38,7 @@ public final class DateWriter {
     this.zoned = zoned;
   }
 
-  public static String write(Object value, SqlType type, String template, ZoneId sessionZone) {
+  public static String write(Object value, SqlType type, DateTemplate template, ZoneId sessionZone) {
     DateWriter writer;
     if (value instanceof Long micros) {
       ZonedDateTime moment =
@@ -51,7 +51,7 @@ public final class DateWriter {
     } else {
       writer = new DateWriter((Interval) value, null, false);
     }
-    return DateTemplate.parse(template).stream().map(writer::write).collect(Collectors.joining());
+    return template.tokens().stream().map(writer::write).collect(Collectors.joining());
   }
 
   private String write(DateTemplate.Token token) {

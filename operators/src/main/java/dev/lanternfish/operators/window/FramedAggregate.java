@@ -33,10 +33,12 @@ final class FramedAggregate implements WindowFunction {
   private final Supplier<Accumulator> create;
   private final List<Vector> arguments;
 
-  /** Group 0 takes the rows that pass the FILTER, and group 1, which is never read, the others. */
-  private final int[] groups;
+  private final @Nullable Vector filter;
 
-  /** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
+/** All zeros: there is one group. */
+private final int[] groups;
+
+/** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
   private final @Nullable SqlType stateType;
 
   private final Map<Integer, Vector> blockStates = new HashMap<>();
@@ -52,7 +54,7 @@ final class FramedAggregate implements WindowFunction {
     create =
         () -> {
           Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
-          created.growTo(2);
+          created.growTo(1);
           return created;
         };
     stateType =
@@ -60,11 +62,8 @@ final class FramedAggregate implements WindowFunction {
             ? null
             : Functions.aggregateStateType(call.function(), types);
     groups = new int[rows.size()];
-    if (call.filter() != null) {
-      Vector filter = rows.column(call.filter());
-      Arrays.setAll(groups, row -> Boolean.TRUE.equals(filter.get(row)) ? 0 : 1);
-    }
-    accumulator = create.get();
+    filter = call.filter() == null ? null : rows.column(call.filter());
+accumulator = create.get();
   }
 
   @Override
@@ -121,7 +120,8 @@ final class FramedAggregate implements WindowFunction {
   }
 
   private void add(Accumulator target, int from, int to) {
-    target.add(groups, arguments, from, to);
+    if (filter == null) { target.add(groups, arguments, from, to); } else {
+ for (int row = from; row < to; row++) { if (Boolean.TRUE.equals(filter.get(row))) { target.add(groups, arguments, row, row + 1); } } }
     rows.addWork(to - from);
   }
 }
