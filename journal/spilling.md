@@ -20,8 +20,9 @@ spilled partitions is then plain concatenation of streams, and not a state machi
 
 The tests run each operator in a pool of one byte, against a row-at-a-time reference. They found one
 fault: a page of an aggregate's results asked the pool for its memory, so `count(DISTINCT x)` failed
-with 53200 in exactly the state in which its input had spilled. Up to 8 MB of results is now recorded
-without asking.
+with 53200 in exactly the state in which its input had spilled. Up to 16 MB of results is now recorded
+without asking. Real queries on 1 GB workers showed the other half of it: a sorter that had spilled
+kept its last runs in memory while `string_agg` wanted room for their results. It now spills those too.
 
 A window's partition does not spill. A frame can reach any of its rows.
 
@@ -48,6 +49,19 @@ Parquet. Three changes followed.
 
 Those CPU figures are the best of a few runs on a busy machine. Wall times there were useless: the
 same DuckDB query took from 0.4 to 1.4 s.
+
+On an idle machine (eight cores, medians of three alternating runs), from before these changes
+(001a575) to after (a51a071). Huge pages, the LIKE search and other work on the scan fall between the
+two as well, and the later commit had one more warm-up run for the ticket queries.
+
+| Query | Before, ms | After, ms |
+|---|---|---|
+| Tickets by status and category | 244 | 120 |
+| Tickets by customer | 935 | 626 |
+| `LIKE '%refund%'` | 2,733 | 2,388 |
+| TPC-H 1 | 1,667 | 1,543 |
+| TPC-H 3 | 1,473 | 1,038 |
+| TPC-H 18 | 3,591 | 2,632 |
 
 ## Splits
 

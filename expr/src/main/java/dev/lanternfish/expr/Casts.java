@@ -85,19 +85,6 @@ public final class Casts {
         : Optional.empty();
   }
 
-  /** Whether the cast refuses some values. */
-  public static boolean canFail(SqlType from, SqlType to) {
-    if (from.equals(to) || from.unbounded().equals(to)) {
-      return false;
-    }
-    if (!to.equals(to.unbounded())) {
-      return true;
-    }
-    return Category.of(to) != Category.STRING
-        && !isWidening(NUMBERS, from.kind(), to.kind())
-        && !isWidening(MOMENTS, from.kind(), to.kind());
-  }
-
   public static boolean isImplicit(SqlType from, SqlType to) {
     return allowed(from, to, CastContext.IMPLICIT);
   }

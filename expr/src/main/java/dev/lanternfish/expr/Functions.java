@@ -86,21 +86,8 @@ public final class Functions {
 
   /** Whether evaluating the expression twice on one row can give two results. */
   public static boolean isVolatile(Expr expr) {
-    return (expr instanceof Expr.Call call && signature(call).volatility() == Volatility.VOLATILE)
+    return (expr instanceof Expr.Call call && signature(call).isVolatile())
         || expr.arguments().stream().anyMatch(Functions::isVolatile);
-  }
-
-  /** Whether some row can make the expression raise an error. */
-  public static boolean canFail(Expr expr) {
-    boolean itself =
-        switch (expr) {
-          case Expr.Call call -> signature(call).canFail();
-          case Expr.Special(Expr.Form form, List<Expr> arguments, SqlType type)
-              when form == Expr.Form.CAST || form == Expr.Form.ASSIGN ->
-              Casts.canFail(arguments.getFirst().type(), type);
-          default -> false;
-        };
-    return itself || expr.arguments().stream().anyMatch(Functions::canFail);
   }
 
   public static List<SqlType> types(List<Expr> expressions) {

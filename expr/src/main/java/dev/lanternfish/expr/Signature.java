@@ -10,16 +10,15 @@ import java.util.List;
  * @param parameters the type that each argument must be cast to, one for each argument
  * @param columns the result; only a set-returning function may have more than one
  * @param strict whether a NULL argument always makes a scalar's result NULL
- * @param canFail whether some arguments raise an error, so that a call must stay behind its guards
+ * @param isVolatile whether equal arguments can give different results within a statement
  */
 public record Signature(
     String name,
     FunctionKind kind,
     List<SqlType> parameters,
     List<Column> columns,
-    Volatility volatility,
-    boolean strict,
-    boolean canFail) {
+    boolean isVolatile,
+    boolean strict) {
   public SqlType result() {
     return columns.getFirst().type();
   }

@@ -128,7 +128,7 @@ class AggregationTest {
             key ->
                 row(
                     key == 0 ? null : (key % 2 == 0 ? "" : "a longer key ") + key,
-                    Long.MAX_VALUE - random.nextLong(5000)))
+                    Long.MAX_VALUE - random.nextLong(80_000)))
         .toList();
   }
 }

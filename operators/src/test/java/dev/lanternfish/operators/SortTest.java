@@ -11,6 +11,7 @@ import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.Window;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +52,22 @@ class SortTest {
     assertThat(tasks.run(new Sort(tasks.input(TYPES, ROWS), KEYS), memory, dir).equals(SORTED))
         .isTrue();
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theExtremeIntegersDoNotTieWithNull(boolean descending) {
+    List<Long> ascending = Arrays.asList(Long.MIN_VALUE, 0L, Long.MAX_VALUE, null);
+    List<List<Object>> rows =
+        LongStream.range(0, 200_000).mapToObj(i -> row(ascending.get((int) (i % 4)), i)).toList();
+    Comparator<List<Object>> order =
+        Comparator.comparing(row -> ascending.indexOf(row.getFirst()) * (descending ? -1 : 1));
+    Sort sort =
+        new Sort(
+            tasks.input(List.of(SqlType.BIGINT, SqlType.BIGINT), rows),
+            List.of(new SortKey(0, descending, descending), new SortKey(1, false, false)));
+    assertThat(tasks.run(sort, Memory.SCARCE, dir).equals(rows.stream().sorted(order).toList()))
+        .isTrue();
   }
 
   @ParameterizedTest

@@ -8,7 +8,6 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Signature;
-import dev.lanternfish.expr.Volatility;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +35,8 @@ public final class Overload {
   private final boolean variadic;
   private final Map<String, Parameter> results = new LinkedHashMap<>();
   private final @Nullable Implementation implementation;
-  private Volatility volatility = Volatility.ALWAYS_THE_SAME;
+  private boolean isVolatile;
   private boolean strict = true;
-  private boolean canFail = true;
 
   Overload(String declaration, FunctionKind kind, @Nullable Implementation implementation) {
     Matcher parts = DECLARATION.matcher(declaration);
@@ -67,13 +65,9 @@ public final class Overload {
     return this;
   }
 
-  public Overload neverFails() {
-    canFail = false;
-    return this;
-  }
-
-  public Overload with(Volatility volatility) {
-    this.volatility = volatility;
+  /** Declares that two calls in one statement can differ, so that none is folded or shared. */
+  public Overload volatileResult() {
+    isVolatile = true;
     return this;
   }
 
@@ -121,8 +115,7 @@ public final class Overload {
     }
     return Optional.of(
         new Resolved(
-            new Signature(
-                name, kind, List.copyOf(types), List.copyOf(columns), volatility, strict, canFail),
+            new Signature(name, kind, List.copyOf(types), List.copyOf(columns), isVolatile, strict),
             implementation));
   }
 }

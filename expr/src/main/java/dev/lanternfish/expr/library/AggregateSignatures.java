@@ -34,6 +34,7 @@ public final class AggregateSignatures {
         "array_agg(T) T[]",
         "array_agg(T[]) T[]",
         "string_agg(text, text) text",
+        "string_agg(bytea, bytea) bytea",
         "json_agg(typed) json",
         "jsonb_agg(typed) jsonb",
         "json_object_agg(any, any) json",

@@ -51,7 +51,7 @@ enum Arithmetic {
     }
     library.alias("mod", "%");
     for (String type : List.of("int2", "int4", "int8", "float4", "float8", "numeric")) {
-      library.addKernel("+(T) T".replace("T", type), batch -> batch.argument(0)).neverFails();
+      library.addKernel("+(T) T".replace("T", type), batch -> batch.argument(0));
       library.add(
           "-(T) T".replace("T", type),
           row ->

@@ -26,65 +26,48 @@ public final class ArrayFunctions {
   private ArrayFunctions() {}
 
   static void declare(Library library) {
-    library
-        .add(
-            "array_get(T[], int4) T",
-            row ->
-                row.whole(1) < 1 || row.whole(1) > row.array(0).size()
-                    ? null
-                    : row.array(0).get(row.integer(1) - 1))
-        .neverFails();
-    library
-        .add(
-            "array_slice(T[], int4, int4) T[]",
-            row -> slice(row.array(0), row.whole(1), row.whole(2)))
-        .neverFails();
-    library.add("cardinality(T[]) int4", row -> row.array(0).size()).neverFails();
-    library
-        .add("array_length(T[], int4) int4", row -> hasDimension(row) ? row.array(0).size() : null)
-        .neverFails();
+    library.add(
+        "array_get(T[], int4) T",
+        row ->
+            row.whole(1) < 1 || row.whole(1) > row.array(0).size()
+                ? null
+                : row.array(0).get(row.integer(1) - 1));
+    library.add(
+        "array_slice(T[], int4, int4) T[]", row -> slice(row.array(0), row.whole(1), row.whole(2)));
+    library.add("cardinality(T[]) int4", row -> row.array(0).size());
+    library.add(
+        "array_length(T[], int4) int4", row -> hasDimension(row) ? row.array(0).size() : null);
     library.alias("array_upper", "array_length");
-    library.add("array_lower(T[], int4) int4", row -> hasDimension(row) ? 1 : null).neverFails();
-    library.add("array_ndims(T[]) int4", row -> row.array(0).isEmpty() ? null : 1).neverFails();
-    library
-        .add(
-            "array_dims(T[]) text",
-            row -> row.array(0).isEmpty() ? null : "[1:" + row.array(0).size() + "]")
-        .neverFails();
+    library.add("array_lower(T[], int4) int4", row -> hasDimension(row) ? 1 : null);
+    library.add("array_ndims(T[]) int4", row -> row.array(0).isEmpty() ? null : 1);
+    library.add(
+        "array_dims(T[]) text",
+        row -> row.array(0).isEmpty() ? null : "[1:" + row.array(0).size() + "]");
     for (String name : List.of("||", "array_cat")) {
       library
           .add(
               name + "(T[], T[]) T[]",
               row ->
                   row.nullable(0) == null ? row.nullable(1) : concat(row.array(0), orEmpty(row, 1)))
-          .seesNulls()
-          .neverFails();
+          .seesNulls();
     }
     for (String name : List.of("||", "array_append")) {
       library
           .add(
               name + "(T[], T) T[]",
               row -> concat(orEmpty(row, 0), Collections.singletonList(row.nullable(1))))
-          .seesNulls()
-          .neverFails();
+          .seesNulls();
     }
     for (String name : List.of("||", "array_prepend")) {
       library
           .add(
               name + "(T, T[]) T[]",
               row -> concat(Collections.singletonList(row.nullable(0)), orEmpty(row, 1)))
-          .seesNulls()
-          .neverFails();
+          .seesNulls();
     }
-    library
-        .add("@>(T[], T[]) bool", row -> row.array(1).stream().allMatch(memberOf(row, 0)))
-        .neverFails();
-    library
-        .add("<@(T[], T[]) bool", row -> row.array(0).stream().allMatch(memberOf(row, 1)))
-        .neverFails();
-    library
-        .add("&&(T[], T[]) bool", row -> row.array(0).stream().anyMatch(memberOf(row, 1)))
-        .neverFails();
+    library.add("@>(T[], T[]) bool", row -> row.array(1).stream().allMatch(memberOf(row, 0)));
+    library.add("<@(T[], T[]) bool", row -> row.array(0).stream().allMatch(memberOf(row, 1)));
+    library.add("&&(T[], T[]) bool", row -> row.array(0).stream().anyMatch(memberOf(row, 1)));
     addSearch(
         library,
         "array_position(T[], O, int4?) int4",
@@ -106,14 +89,8 @@ public final class ArrayFunctions {
                 .map(element -> isSought(row).test(element) ? row.nullable(2) : element)
                 .toList());
     library.add("trim_array(T[], int4) T[]", ArrayFunctions::trim);
-    library
-        .add("array_to_string(T[], text, text?) text", ArrayFunctions::join)
-        .seesNulls()
-        .neverFails();
-    library
-        .add("string_to_array(text, text, text?) text[]", ArrayFunctions::split)
-        .seesNulls()
-        .neverFails();
+    library.add("array_to_string(T[], text, text?) text", ArrayFunctions::join).seesNulls();
+    library.add("string_to_array(text, text, text?) text[]", ArrayFunctions::split).seesNulls();
     library
         .addSet(
             "string_to_table(text, text, text?) text",

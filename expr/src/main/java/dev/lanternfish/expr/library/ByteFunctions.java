@@ -25,26 +25,19 @@ final class ByteFunctions {
   private ByteFunctions() {}
 
   static void declare(Library library) {
-    library.addKernel("length(bytea) int4", Loops.measure(Slice::length)).neverFails();
-    library.addKernel("octet_length(bytea) int4", Loops.measure(Slice::length)).neverFails();
-    library
-        .add(
-            "||(bytea, bytea) bytea",
-            row -> Slices.wrappedBuffer(Bytes.concat(row.bytes(0), row.bytes(1))))
-        .neverFails();
+    library.addKernel("length(bytea) int4", Loops.measure(Slice::length));
+    library.addKernel("octet_length(bytea) int4", Loops.measure(Slice::length));
+    library.add(
+        "||(bytea, bytea) bytea",
+        row -> Slices.wrappedBuffer(Bytes.concat(row.bytes(0), row.bytes(1))));
     for (String type : List.of("text", "bytea")) {
-      library
-          .add(
-              "md5(" + type + ") text",
-              row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0))))
-          .neverFails();
+      library.add(
+          "md5(" + type + ") text", row -> HexFormat.of().formatHex(digest("MD5", row.bytes(0))));
     }
     for (int bits : List.of(224, 256, 384, 512)) {
-      library
-          .add(
-              "sha" + bits + "(bytea) bytea",
-              row -> Slices.wrappedBuffer(digest("SHA-" + bits, row.bytes(0))))
-          .neverFails();
+      library.add(
+          "sha" + bits + "(bytea) bytea",
+          row -> Slices.wrappedBuffer(digest("SHA-" + bits, row.bytes(0))));
     }
     library.add("encode(bytea, text) text", row -> encode(row.bytes(0), row.text(1)));
     library.add(

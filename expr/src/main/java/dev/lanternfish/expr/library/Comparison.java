@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -56,17 +55,15 @@ public enum Comparison implements Kernel {
     }
     for (Comparison comparison : values()) {
       operands.forEach(
-          pair ->
-              library
-                  .addKernel(comparison.symbol + "(" + pair + ") bool", comparison)
-                  .neverFails());
+          pair -> library.addKernel(comparison.symbol + "(" + pair + ") bool", comparison));
       Quantifiers.declare(
           library,
           comparison.symbol,
           "O, T[]",
           row -> {
             Comparator<Object> order = Ordering.ofValues(row.type(0));
-            return (left, right) -> comparison.outcome(order.compare(left, right)) == 1; }).forEach(Overload::neverFails);
+            return (left, right) -> comparison.outcome(order.compare(left, right)) == 1;
+          });
     }
     library.alias("!=", "<>");
     library
@@ -78,23 +75,17 @@ public enum Comparison implements Kernel {
                         && Ordering.ofValues(row.type(0)).compare(row.value(0), row.value(1)) == 0
                     ? null
                     : row.nullable(0))
-        .seesNulls()
-        .neverFails();
+        .seesNulls();
     library
         .add(
             "greatest(O...) O",
             row -> present(row).max(Ordering.ofValues(row.type(0))).orElse(null))
-        .seesNulls()
-        .neverFails();
+        .seesNulls();
     library
         .add("least(O...) O", row -> present(row).min(Ordering.ofValues(row.type(0))).orElse(null))
-        .seesNulls()
-        .neverFails();
-    library.add("num_nonnulls(any...) int4", row -> present(row).count()).seesNulls().neverFails();
-    library
-        .add("num_nulls(any...) int4", row -> row.count() - present(row).count())
-        .seesNulls()
-        .neverFails();
+        .seesNulls();
+    library.add("num_nonnulls(any...) int4", row -> present(row).count()).seesNulls();
+    library.add("num_nulls(any...) int4", row -> row.count() - present(row).count()).seesNulls();
   }
 
   private static Stream<Object> present(Row row) {

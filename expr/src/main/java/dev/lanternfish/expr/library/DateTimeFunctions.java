@@ -1,10 +1,8 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.core.type.Interval;
-import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
-import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.value.CalendarUnit;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Floats;
@@ -16,27 +14,20 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The current time, time zones, ages, and building dates from their parts. */
 final class DateTimeFunctions {
   private DateTimeFunctions() {}
 
   static void declare(Library library) {
-    BiConsumer<String, RowFunction> stable =
-        (declaration, function) ->
-            library.add(declaration, function).neverFails().with(Volatility.SAME_IN_A_STATEMENT);
     for (String name :
         List.of("now", "current_timestamp", "transaction_timestamp", "statement_timestamp")) {
-      stable.accept(name + "() timestamptz", row -> Times.micros(row.batch().context().now()));
+      library.add(name + "() timestamptz", row -> Times.micros(row.batch().context().now()));
     }
-    stable.accept("localtimestamp() timestamp", DateTimeFunctions::localNow);
-    stable.accept("current_date() date", row -> Times.day(localNow(row)));
-    stable.accept("localtime() time", row -> Times.timeOfDay(localNow(row)));
-    library
-        .add("clock_timestamp() timestamptz", _ -> Times.micros(Instant.now()))
-        .neverFails()
-        .with(Volatility.VOLATILE);
+    library.add("localtimestamp() timestamp", DateTimeFunctions::localNow);
+    library.add("current_date() date", row -> Times.day(localNow(row)));
+    library.add("localtime() time", row -> Times.timeOfDay(localNow(row)));
+    library.add("clock_timestamp() timestamptz", _ -> Times.micros(Instant.now())).volatileResult();
     for (String zone : List.of("text", "interval")) {
       library.add(
           "timezone(" + zone + ", timestamptz) timestamp",
@@ -48,13 +39,13 @@ final class DateTimeFunctions {
     for (String type : List.of("timestamp", "timestamptz")) {
       library.add(
           "age(" + type + ", " + type + ") interval", row -> age(local(row, 0), local(row, 1)));
-      stable.accept(
+      library.add(
           "age(" + type + ") interval",
           row -> age(Times.startOfDay(Times.day(localNow(row))), local(row, 0)));
-      library.add("date(" + type + ") date", row -> Times.day(local(row, 0))).neverFails();
+      library.add("date(" + type + ") date", row -> Times.day(local(row, 0)));
     }
     for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
-      library.add("isfinite(" + type + ") bool", _ -> true).neverFails();
+      library.add("isfinite(" + type + ") bool", _ -> true);
     }
     library.add("justify_hours(interval) interval", row -> Intervals.justifyHours(row.interval(0)));
     library.add("justify_days(interval) interval", row -> Intervals.justifyDays(row.interval(0)));

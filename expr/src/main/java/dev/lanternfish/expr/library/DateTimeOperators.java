@@ -17,14 +17,12 @@ final class DateTimeOperators {
       library.addKernel("+(" + operands + ") date", Loops.zip((a, b) -> Times.checkDate(a + b)));
     }
     library.addKernel("-(date, int4) date", Loops.zip((a, b) -> Times.checkDate(a - b)));
-    library.addKernel("-(date, date) int4", Loops.zip((a, b) -> a - b)).neverFails();
+    library.addKernel("-(date, date) int4", Loops.zip((a, b) -> a - b));
     library.addKernel(
         "+(date, time) timestamp", Loops.zip((date, time) -> Times.startOfDay(date) + time));
     library.addKernel(
         "+(time, date) timestamp", Loops.zip((time, date) -> Times.startOfDay(date) + time));
-    library
-        .add("-(time, time) interval", row -> new Interval(0, 0, row.whole(0) - row.whole(1)))
-        .neverFails();
+    library.add("-(time, time) interval", row -> new Interval(0, 0, row.whole(0) - row.whole(1)));
     for (String type : List.of("timestamp", "timestamptz")) {
       library.add(
           "-(" + type + ", " + type + ") interval",

@@ -47,14 +47,12 @@ final class JsonReading {
                       row.text(0), IntStream.range(1, row.count()).mapToObj(row::text).toList()));
       lookups.forEach(
           (call, lookup) -> {
-            library.add((call + " J").replace("J", type), lookup::apply).neverFails();
+            library.add((call + " J").replace("J", type), lookup::apply);
             String asText =
                 call.replace(">(", ">>(").replace("path(", "path_text(").replace("J", type);
-            library
-                .add(
-                    asText + " text",
-                    row -> lookup.apply(row) instanceof String json ? JsonText.unquote(json) : null)
-                .neverFails();
+            library.add(
+                asText + " text",
+                row -> lookup.apply(row) instanceof String json ? JsonText.unquote(json) : null);
           });
       BiConsumer<String, SetFunction> addSet =
           (declaration, function) -> library.addSet(declaration.replace("J", type), function);
@@ -75,32 +73,22 @@ final class JsonReading {
                   .map(part -> Arrays.asList(part.key(), JsonText.unquote(part.json()))));
       library.add(
           "J_array_length(J) int4".replace("J", type), row -> parts(row, Shape.ARRAY).size());
-      library
-          .add(
-              "J_typeof(J) text".replace("J", type),
-              row -> JsonText.shape(row.text(0)).name().toLowerCase(Locale.ROOT))
-          .neverFails();
+      library.add(
+          "J_typeof(J) text".replace("J", type),
+          row -> JsonText.shape(row.text(0)).name().toLowerCase(Locale.ROOT));
     }
-    library.add("@>(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1))).neverFails();
-    library.add("<@(jsonb, jsonb) bool", row -> contains(row.text(1), row.text(0))).neverFails();
-    library.add("?(jsonb, text) bool", row -> keys(row.text(0)).contains(row.text(1))).neverFails();
+    library.add("@>(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
+    library.add("<@(jsonb, jsonb) bool", row -> contains(row.text(1), row.text(0)));
+    library.add("?(jsonb, text) bool", row -> keys(row.text(0)).contains(row.text(1)));
     library.alias("jsonb_exists", "?");
-    library
-        .add(
-            "?|(jsonb, text[]) bool",
-            row ->
-                row.array(1).stream()
-                    .filter(Objects::nonNull)
-                    .anyMatch(keys(row.text(0))::contains))
-        .neverFails();
-    library
-        .add(
-            "?&(jsonb, text[]) bool",
-            row ->
-                row.array(1).stream()
-                    .filter(Objects::nonNull)
-                    .allMatch(keys(row.text(0))::contains))
-        .neverFails();
+    library.add(
+        "?|(jsonb, text[]) bool",
+        row ->
+            row.array(1).stream().filter(Objects::nonNull).anyMatch(keys(row.text(0))::contains));
+    library.add(
+        "?&(jsonb, text[]) bool",
+        row ->
+            row.array(1).stream().filter(Objects::nonNull).allMatch(keys(row.text(0))::contains));
   }
 
   private static List<Part> parts(Row row, Shape wanted) {

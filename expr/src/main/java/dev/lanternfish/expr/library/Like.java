@@ -111,10 +111,8 @@ final class Like {
       boolean negated = operator.startsWith("!");
       boolean ignoreCase = operator.endsWith("*");
       for (String type : List.of("text", "bpchar")) {
-        library
-            .addKernel(
-                operator + "(" + type + ", text) bool", batch -> match(batch, negated, ignoreCase))
-            .neverFails();
+        library.addKernel(
+            operator + "(" + type + ", text) bool", batch -> match(batch, negated, ignoreCase));
       }
       Quantifiers.declare(
           library,

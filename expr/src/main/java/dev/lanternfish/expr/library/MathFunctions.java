@@ -6,7 +6,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.TypeNames;
-import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Overload;
@@ -77,10 +76,8 @@ final class MathFunctions {
   }
 
   private static void declareNumerics(Library library) {
-    library.add("abs(numeric) numeric", row -> row.numeric(0).abs()).neverFails();
-    library
-        .add("sign(numeric) numeric", row -> BigDecimal.valueOf(row.numeric(0).signum()))
-        .neverFails();
+    library.add("abs(numeric) numeric", row -> row.numeric(0).abs());
+    library.add("sign(numeric) numeric", row -> BigDecimal.valueOf(row.numeric(0).signum()));
     Map.of(
             "round(numeric, int4?)",
             RoundingMode.HALF_UP,
@@ -92,13 +89,11 @@ final class MathFunctions {
             RoundingMode.FLOOR)
         .forEach(
             (call, mode) ->
-                library
-                    .add(
-                        call + " numeric",
-                        row ->
-                            Decimals.round(
-                                row.numeric(0), row.count() > 1 ? row.integer(1) : 0, mode))
-                    .neverFails());
+                library.add(
+                    call + " numeric",
+                    row ->
+                        Decimals.round(
+                            row.numeric(0), row.count() > 1 ? row.integer(1) : 0, mode)));
     library.add(
         "div(numeric, numeric) numeric",
         row -> row.numeric(0).divide(Decimals.nonZero(row.numeric(1)), 0, RoundingMode.DOWN));
@@ -125,7 +120,7 @@ final class MathFunctions {
   }
 
   private static void declareFloats(Library library) {
-    library.addKernel("abs(float4) float4", Loops.mapFloats(Math::abs)).neverFails();
+    library.addKernel("abs(float4) float4", Loops.mapFloats(Math::abs));
     Map.<String, DoubleUnaryOperator>of(
             "abs",
             Math::abs,
@@ -145,7 +140,7 @@ final class MathFunctions {
             Math::atan,
             "tanh",
             Math::tanh)
-        .forEach((name, function) -> addFloat(library, name, function).neverFails());
+        .forEach((name, function) -> addFloat(library, name, function));
     Map.<String, DoubleUnaryOperator>of(
             "sin",
             Math::sin,
@@ -176,15 +171,10 @@ final class MathFunctions {
     library.alias("log", "log10");
     addFloat(library, "sqrt", MathFunctions::sqrt);
     addFloat(library, "|/", MathFunctions::sqrt);
-    library
-        .add("atan2(float8, float8) float8", row -> Math.atan2(row.real(0), row.real(1)))
-        .neverFails();
+    library.add("atan2(float8, float8) float8", row -> Math.atan2(row.real(0), row.real(1)));
     library.add("power(float8, float8) float8", row -> power(row.real(0), row.real(1)));
-    library.add("pi() float8", _ -> Math.PI).neverFails();
-    library
-        .add("random() float8", _ -> ThreadLocalRandom.current().nextDouble())
-        .neverFails()
-        .with(Volatility.VOLATILE);
+    library.add("pi() float8", _ -> Math.PI);
+    library.add("random() float8", _ -> ThreadLocalRandom.current().nextDouble()).volatileResult();
     library.add(
         "width_bucket(float8, float8, float8, int4) int4",
         row ->

@@ -29,9 +29,7 @@ final class ModelHelpers {
   private ModelHelpers() {}
 
   static void declare(Library library) {
-    library
-        .add("ai_count_tokens(text) int4", row -> TOKENS.get().countTokensOrdinary(row.text(0)))
-        .neverFails();
+    library.add("ai_count_tokens(text) int4", row -> TOKENS.get().countTokensOrdinary(row.text(0)));
     for (String type : List.of("float4[]", "float8[]")) {
       library.addKernel(
           "cosine_similarity(" + type + ", " + type + ") float8",

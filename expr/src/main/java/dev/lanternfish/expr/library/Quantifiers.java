@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.library;
 
-import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import java.util.List;
@@ -12,16 +11,20 @@ import org.jspecify.annotations.Nullable;
 final class Quantifiers {
   private Quantifiers() {}
 
-  static List<Overload> declare(
+  static void declare(
       Library library,
       String operator,
       String parameters,
       Function<Row, BiPredicate<Object, Object>> test) {
-    return List.of(library.add(operator + " any(" + parameters + ") bool", row -> quantify(row, test.apply(row), true)).seesNulls(),
+    library
+        .add(
+            operator + " any(" + parameters + ") bool", row -> quantify(row, test.apply(row), true))
+        .seesNulls();
     library
         .add(
             operator + " all(" + parameters + ") bool",
-            row -> quantify(row, test.apply(row), false)).seesNulls());
+            row -> quantify(row, test.apply(row), false))
+        .seesNulls();
   }
 
   private static @Nullable Boolean quantify(

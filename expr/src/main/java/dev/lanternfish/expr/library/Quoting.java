@@ -36,12 +36,10 @@ public final class Quoting {
   private Quoting() {}
 
   static void declare(Library library) {
-    library.add("quote_ident(text) text", row -> identifier(row.text(0))).neverFails();
-    library
-        .add(
-            "quote_literal(any) text",
-            row -> literal(CastKernels.toText(row.value(0), row.type(0), row.zone())))
-        .neverFails();
+    library.add("quote_ident(text) text", row -> identifier(row.text(0)));
+    library.add(
+        "quote_literal(any) text",
+        row -> literal(CastKernels.toText(row.value(0), row.type(0), row.zone())));
     library
         .add(
             "quote_nullable(any) text",
@@ -50,8 +48,7 @@ public final class Quoting {
                     row.nullable(0) == null
                         ? null
                         : CastKernels.toText(row.value(0), row.type(0), row.zone())))
-        .seesNulls()
-        .neverFails();
+        .seesNulls();
     library
         .add("format(text, any?...) text", row -> row.nullable(0) == null ? null : format(row))
         .seesNulls();

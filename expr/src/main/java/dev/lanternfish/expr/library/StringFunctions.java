@@ -26,45 +26,36 @@ final class StringFunctions {
   static void declare(Library library) {
     declareOnBytes(library);
     for (String operands : List.of("text, text", "text, scalar", "scalar, text")) {
-      library
-          .add("||(" + operands + ") text", row -> checked(asText(row, 0) + asText(row, 1)))
-          .neverFails();
+      library.add("||(" + operands + ") text", row -> checked(asText(row, 0) + asText(row, 1)));
     }
-    library.add("concat(any...) text", row -> join(row, 0, "")).seesNulls().neverFails();
+    library.add("concat(any...) text", row -> join(row, 0, "")).seesNulls();
     library
         .add(
             "concat_ws(text, any...) text",
             row -> row.nullable(0) == null ? null : join(row, 1, row.text(0)))
-        .seesNulls()
-        .neverFails();
-    library.add("initcap(text) text", row -> capitalize(row.text(0))).neverFails();
-    library
-        .add(
-            "left(text, int4) text",
-            row ->
-                Texts.range(
-                    row.text(0),
-                    0,
-                    row.whole(1) < 0 ? Texts.length(row.text(0)) + row.whole(1) : row.whole(1)))
-        .neverFails();
-    library
-        .add(
-            "right(text, int4) text",
-            row ->
-                Texts.range(
-                    row.text(0),
-                    row.whole(1) < 0 ? -row.whole(1) : Texts.length(row.text(0)) - row.whole(1),
-                    Long.MAX_VALUE))
-        .neverFails();
-    library.add("strpos(text, text) int4", row -> position(row.text(0), row.text(1))).neverFails();
+        .seesNulls();
+    library.add("initcap(text) text", row -> capitalize(row.text(0)));
+    library.add(
+        "left(text, int4) text",
+        row ->
+            Texts.range(
+                row.text(0),
+                0,
+                row.whole(1) < 0 ? Texts.length(row.text(0)) + row.whole(1) : row.whole(1)));
+    library.add(
+        "right(text, int4) text",
+        row ->
+            Texts.range(
+                row.text(0),
+                row.whole(1) < 0 ? -row.whole(1) : Texts.length(row.text(0)) - row.whole(1),
+                Long.MAX_VALUE));
+    library.add("strpos(text, text) int4", row -> position(row.text(0), row.text(1)));
     library.alias("position", "strpos");
-    library
-        .add("starts_with(text, text) bool", row -> row.text(0).startsWith(row.text(1)))
-        .neverFails();
+    library.add("starts_with(text, text) bool", row -> row.text(0).startsWith(row.text(1)));
     library.alias("^@", "starts_with");
-    library.add("btrim(text, text?) text", row -> trim(row, true, true)).neverFails();
-    library.add("ltrim(text, text?) text", row -> trim(row, true, false)).neverFails();
-    library.add("rtrim(text, text?) text", row -> trim(row, false, true)).neverFails();
+    library.add("btrim(text, text?) text", row -> trim(row, true, true));
+    library.add("ltrim(text, text?) text", row -> trim(row, true, false));
+    library.add("rtrim(text, text?) text", row -> trim(row, false, true));
     library.add(
         "lpad(text, int4, text?) text",
         row -> padding(row) + Texts.range(row.text(0), 0, row.whole(1)));
@@ -72,58 +63,40 @@ final class StringFunctions {
         "rpad(text, int4, text?) text",
         row -> Texts.range(row.text(0), 0, row.whole(1)) + padding(row));
     library.add("repeat(text, int4) text", row -> repeat(row.text(0), row.whole(1)));
-    library
-        .add(
-            "replace(text, text, text) text", row -> replace(row.text(0), row.text(1), row.text(2)))
-        .neverFails();
-    library
-        .add(
-            "translate(text, text, text) text",
-            row -> translate(row.text(0), row.text(1), row.text(2)))
-        .neverFails();
+    library.add(
+        "replace(text, text, text) text", row -> replace(row.text(0), row.text(1), row.text(2)));
+    library.add(
+        "translate(text, text, text) text",
+        row -> translate(row.text(0), row.text(1), row.text(2)));
     library.add(
         "split_part(text, text, int4) text",
         row -> splitPart(row.text(0), row.text(1), row.integer(2)));
     library.add("overlay(text, text, int4, int4?) text", StringFunctions::overlay);
-    library
-        .add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0))
-        .neverFails();
+    library.add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0));
     library.add("chr(int4) text", row -> character(row.integer(0)));
-    library.add("to_hex(int4) text", row -> Integer.toHexString(row.integer(0))).neverFails();
-    library.add("to_hex(int8) text", row -> Long.toHexString(row.whole(0))).neverFails();
+    library.add("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
+    library.add("to_hex(int8) text", row -> Long.toHexString(row.whole(0)));
   }
 
   /** The functions that scans use most, which never decode their text. */
   private static void declareOnBytes(Library library) {
-    library
-        .addKernel("char_length(text) int4", Loops.measure(SliceUtf8::countCodePoints))
-        .neverFails();
+    library.addKernel("char_length(text) int4", Loops.measure(SliceUtf8::countCodePoints));
     library.alias("character_length", "char_length");
     library.alias("length", "char_length");
-    library.addKernel("octet_length(text) int4", Loops.measure(Slice::length)).neverFails();
-    library
-        .add(
-            "octet_length(bpchar) int4",
-            row -> Utf8.encodedLength(Texts.padded(row.text(0), row.type(0))))
-        .neverFails();
-    library
-        .addKernel("bit_length(text) int4", Loops.measure(text -> (long) text.length() * Byte.SIZE))
-        .neverFails();
-    library
-        .addKernel(
-            "lower(text) text",
-            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toLowerCase(text)))
-        .neverFails();
-    library
-        .addKernel(
-            "upper(text) text",
-            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toUpperCase(text)))
-        .neverFails();
-    library
-        .addKernel(
-            "reverse(text) text",
-            batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.reverse(text)))
-        .neverFails();
+    library.addKernel("octet_length(text) int4", Loops.measure(Slice::length));
+    library.add(
+        "octet_length(bpchar) int4",
+        row -> Utf8.encodedLength(Texts.padded(row.text(0), row.type(0))));
+    library.addKernel(
+        "bit_length(text) int4", Loops.measure(text -> (long) text.length() * Byte.SIZE));
+    library.addKernel(
+        "lower(text) text",
+        batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toLowerCase(text)));
+    library.addKernel(
+        "upper(text) text",
+        batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.toUpperCase(text)));
+    library.addKernel(
+        "reverse(text) text", batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.reverse(text)));
     library.addKernel("substr(text, int4, int4?) text", StringFunctions::substring);
     library.alias("substring", "substr");
   }

@@ -3,7 +3,6 @@ package dev.lanternfish.expr.library;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.expr.function.Library;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -15,15 +14,9 @@ final class SystemFunctions {
   private SystemFunctions() {}
 
   static void declare(Library library) {
-    library
-        .add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString())
-        .neverFails()
-        .with(Volatility.VOLATILE);
-    library
-        .add("pg_typeof(any) text", row -> row.type(0).unbounded().toString())
-        .seesNulls()
-        .neverFails();
-    library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0))).neverFails();
+    library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
+    library.add("pg_typeof(any) text", row -> row.type(0).unbounded().toString()).seesNulls();
+    library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));
     // Volatile, so that it is never folded. Its call may declare any type, since it returns
     // nothing.
     library
@@ -37,7 +30,7 @@ final class SystemFunctions {
                       .orElse(SqlState.DATA_EXCEPTION);
               throw new SqlException(state, row.text(1));
             })
-        .with(Volatility.VOLATILE);
+        .volatileResult();
   }
 
   /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */

@@ -28,28 +28,28 @@ public record DateTemplate(List<Token> tokens) {
    */
   public record Token(String name, String text, boolean trimmed, String ordinal) {}
 
-  
-
-  public static DateTemplate parse(String template) { return new DateTemplate(TOKEN
-        .matcher(template)
-        .results()
-        .map(
-            token -> {
-              if (token.group(2) != null) {
-                return new Token(
-                    token.group(2).toUpperCase(Locale.ROOT),
-                    token.group(2),
-                    token.group(1) != null,
-                    Objects.requireNonNullElse(token.group(3), ""));
-              }
-              String literal =
-                  token.group(4) != null
-                      ? token.group(4).replaceAll("\\\\(.)", "$1")
-                      : token.group(5) != null
-                          ? token.group(5)
-                          : Objects.requireNonNullElse(token.group(6), "");
-              return new Token("", literal, false, "");
-            })
-        .toList());
+  public static DateTemplate parse(String template) {
+    return new DateTemplate(
+        TOKEN
+            .matcher(template)
+            .results()
+            .map(
+                token -> {
+                  if (token.group(2) != null) {
+                    return new Token(
+                        token.group(2).toUpperCase(Locale.ROOT),
+                        token.group(2),
+                        token.group(1) != null,
+                        Objects.requireNonNullElse(token.group(3), ""));
+                  }
+                  String literal =
+                      token.group(4) != null
+                          ? token.group(4).replaceAll("\\\\(.)", "$1")
+                          : token.group(5) != null
+                              ? token.group(5)
+                              : Objects.requireNonNullElse(token.group(6), "");
+                  return new Token("", literal, false, "");
+                })
+            .toList());
   }
 }

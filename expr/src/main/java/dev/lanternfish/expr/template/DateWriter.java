@@ -38,7 +38,8 @@ public final class DateWriter {
     this.zoned = zoned;
   }
 
-  public static String write(Object value, SqlType type, DateTemplate template, ZoneId sessionZone) {
+  public static String write(
+      Object value, SqlType type, DateTemplate template, ZoneId sessionZone) {
     DateWriter writer;
     if (value instanceof Long micros) {
       ZonedDateTime moment =

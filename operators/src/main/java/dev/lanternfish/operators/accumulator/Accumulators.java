@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
@@ -18,6 +19,9 @@ public final class Accumulators {
 
   public static Accumulator create(
       String function, List<SqlType> arguments, SqlType result, ZoneId zone) {
+    if (result.kind() == Kind.BYTEA && function.equals("string_agg")) {
+      throw SqlException.unsupported("string_agg of bytea");
+    }
     SqlType input = arguments.isEmpty() ? result : arguments.getFirst();
     return switch (function) {
       case "count" -> new Count();

@@ -67,14 +67,8 @@ final class Groups {
     Page pageKeys = Pages.columns(page, node.keys());
     int known = table.size();
     int[] groups = table.add(pageKeys);
-    int[] firstRows = new int[table.size() - known];
-    for (int row = 0, found = 0; found < firstRows.length; row++) {
-      if (groups[row] == known + found) {
-        firstRows[found++] = row;
-      }
-    }
-    if (firstRows.length > 0) {
-      keys.add(Pages.select(pageKeys, new Selection(firstRows, firstRows.length)));
+    if (table.size() > known) {
+      keys.add(Pages.select(pageKeys, GroupTable.firstRows(groups, known, table.size())));
     }
     return accumulate(page, groups, count());
   }

@@ -13,6 +13,7 @@ import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
+import dev.lanternfish.operators.hash.GroupTable;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Spilling;
@@ -36,10 +37,12 @@ import org.jspecify.annotations.Nullable;
  * sorter, which can spill, and come back a few groups at a time.
  */
 final class SortedCall implements GroupedCall {
+  private static final long MOST_SEEN_BYTES = 64 << 20;
+
   private final AggregateCall call;
   private final boolean orderedSet;
   private final ZoneId zone;
-  private final Reservation resultMemory;
+  private final Reservation memory;
 
   /**
    * The sorted rows hold the group, the arguments, and then the columns that only give the order.
@@ -51,6 +54,7 @@ final class SortedCall implements GroupedCall {
   private final RowOrder sameArguments;
   private long[] groupSizes = {};
   private long inputBytes;
+  private GroupTable seen;
 
   private @Nullable Iterator<Page> sorted;
   private Page pending = Pages.PAUSE;
@@ -61,7 +65,7 @@ final class SortedCall implements GroupedCall {
     this.call = call;
     this.orderedSet = isOrderedSet(call);
     this.zone = context.statement().timeZone();
-    this.resultMemory = context.task().memory().reserve();
+    this.memory = context.task().memory().reserve();
     columns = new ArrayList<>(call.arguments());
     call.orderBy().stream()
         .map(SortKey::column)
@@ -81,6 +85,7 @@ final class SortedCall implements GroupedCall {
                     new SortKey(
                         1 + columns.indexOf(key.column()), key.descending(), key.nullsFirst()))
             .toList());
+    seen = new GroupTable(types);
     sameArguments = new RowOrder(types, identity);
     sorter = new Sorter(types, keys, context, context.task().memory().reserve());
   }
@@ -115,8 +120,24 @@ final class SortedCall implements GroupedCall {
       Arrays.stream(present.of(groups)).forEach(group -> groupSizes[group]++);
       page = Pages.select(page, present);
     }
+    if (call.distinct()) {
+      page = withoutSeen(page);
+    }
     inputBytes += page.getSizeInBytes();
     return sorter.add(page);
+  }
+
+  /**
+   * Keeps most repeats from the sorter. What has been seen is forgotten when it grows large; the
+   * sort finds the rest.
+   */
+  private Page withoutSeen(Page page) {
+    int known = seen.size();
+    Selection unseen = GroupTable.firstRows(seen.add(page), known, seen.size());
+    if (!Spilling.mayGrow(memory, seen.bytes()) || seen.bytes() > MOST_SEEN_BYTES) {
+      seen = new GroupTable(types);
+    }
+    return Pages.select(page, unseen);
   }
 
   @Override
@@ -129,6 +150,7 @@ final class SortedCall implements GroupedCall {
             : Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
     range.growTo(to - from);
     accumulator = range;
+    seen = new GroupTable(types);
     Iterator<Page> pages = sorted == null ? sorter.finish() : sorted;
     sorted = pages;
     return new AbstractIterator<>() {
@@ -138,7 +160,8 @@ final class SortedCall implements GroupedCall {
         if (pending.getPositionCount() > 0 || !pages.hasNext()) {
           return endOfData();
         }
-        pending = call.distinct() ? withoutRepeats(pages.next()) : pages.next();
+        Page page = pages.next();
+        pending = call.distinct() && page.getPositionCount() > 0 ? withoutRepeats(page) : page;
         return Pages.PAUSE;
       }
     };
@@ -157,7 +180,7 @@ final class SortedCall implements GroupedCall {
             .mapToInt(group -> (int) group - from)
             .toArray();
     range.add(groups, vectors.subList(1, 1 + call.arguments().size()), 0, groups.length);
-    Spilling.require(resultMemory, range.bytes(), "the result of " + call.function());
+    Spilling.require(memory, range.bytes(), "the result of " + call.function());
     pending = pending.getRegion(groups.length, size - groups.length);
   }
 
@@ -175,7 +198,7 @@ final class SortedCall implements GroupedCall {
   public Block results(int from, int to) {
     Block results = requireNonNull(accumulator).results(call.type(), 0, to - from);
     accumulator = null;
-    resultMemory.forceResize(0);
+    memory.forceResize(0);
     return results;
   }
 

@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.hash;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.operators.stage.Pages;
 import io.trino.spi.Page;
 import java.util.Arrays;
@@ -33,6 +34,20 @@ public final class GroupTable implements KeyIndex {
   @Override
   public int size() {
     return table.size();
+  }
+
+  /**
+   * The first row of each group from {@code from} up to {@code to}, which one call of {@link #add}
+   * made.
+   */
+  public static Selection firstRows(int[] groups, int from, int to) {
+    int[] rows = new int[to - from];
+    for (int row = 0, found = 0; found < rows.length; row++) {
+      if (groups[row] == from + found) {
+        rows[found++] = row;
+      }
+    }
+    return new Selection(rows, rows.length);
   }
 
   public long bytes() {

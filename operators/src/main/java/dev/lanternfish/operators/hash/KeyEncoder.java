@@ -45,7 +45,9 @@ final class KeyEncoder {
   long[] encode(Block block, boolean adding) {
     int size = block.getPositionCount();
     ValueBlock dictionary = block.getUnderlyingValueBlock();
-    if (type.layout() != Layout.LONG && dictionary != block && dictionary.getPositionCount() <= size / 2) {
+    if (type.layout() != Layout.LONG
+        && dictionary != block
+        && dictionary.getPositionCount() <= size / 2) {
       long[] entries = encode(dictionary, adding);
       return new LongVector(SqlType.BIGINT, entries.length, entries, null)
           .select(Blocks.valuePositions(block), size)

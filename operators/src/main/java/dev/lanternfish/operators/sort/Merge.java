@@ -1,57 +1,66 @@
 package dev.lanternfish.operators.sort;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
 import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Merges sorted streams of pages. Of equal rows, those of an earlier stream come first. */
 final class Merge extends AbstractIterator<Page> {
   private final List<SqlType> types;
   private final long pageBytes;
-  private final Comparator<Cursor> order;
-  private final PriorityQueue<Cursor> cursors;
+  private final ObjectHeapPriorityQueue<Cursor> cursors =
+      new ObjectHeapPriorityQueue<>(Cursor::compare);
 
   private static final class Cursor {
     final int index;
-    final Iterator<Page> pages;
-    Page page = Pages.PAUSE;
-    int row = -1;
+    final Iterator<SortWords> pages;
+    SortWords current;
+    int row;
 
-    Cursor(int index, Iterator<Page> pages) {
+    Cursor(int index, Iterator<SortWords> pages) {
       this.index = index;
       this.pages = pages;
+      this.current = pages.next();
     }
 
-    boolean turnPage() {
+    int compare(Cursor other) {
+      int byKeys = current.compare(row, other.current, other.row);
+      return byKeys != 0 ? byKeys : Integer.compare(index, other.index);
+    }
+
+    /** Moves to the next row, if there is one. */
+    boolean advance() {
+      if (++row < current.page.getPositionCount()) {
+        return true;
+      }
+      if (!pages.hasNext()) {
+        return false;
+      }
+      current = pages.next();
       row = 0;
-      page = pages.hasNext() ? pages.next() : Pages.PAUSE;
-      return page != Pages.PAUSE;
+      return true;
     }
   }
 
   Merge(List<Iterator<Page>> streams, List<SqlType> types, List<SortKey> keys, long pageBytes) {
     this.types = types;
     this.pageBytes = pageBytes;
-    RowOrder rows = new RowOrder(types, keys);
-    order =
-        (a, b) -> {
-          int byKeys = rows.compare(a.page, a.row, b.page, b.row);
-          return byKeys != 0 ? byKeys : Integer.compare(a.index, b.index);
-        };
-    cursors = new PriorityQueue<>(order);
-    for (int index = 0; index < streams.size(); index++) {
-      Cursor cursor = new Cursor(index, streams.get(index));
-      if (cursor.turnPage()) {
-        cursors.add(cursor);
+    RowOrder order = new RowOrder(types, keys);
+    for (Iterator<Page> stream : streams) {
+      if (stream.hasNext()) {
+        cursors.enqueue(
+            new Cursor(
+                cursors.size(),
+                Iterators.transform(stream, page -> new SortWords(page, types, keys, order))));
       }
     }
   }
@@ -60,16 +69,12 @@ final class Merge extends AbstractIterator<Page> {
   protected @Nullable Page computeNext() {
     RowBuffer output = new RowBuffer(types);
     while (!cursors.isEmpty() && output.rows() < Pages.MAX_ROWS && output.dataBytes() < pageBytes) {
-      Cursor least = cursors.remove();
-      Cursor rival = cursors.peek();
-      int from = least.row;
-      do {
-        least.row++;
-      } while (least.row < least.page.getPositionCount()
-          && (rival == null || order.compare(least, rival) < 0));
-      output.add(least.page, from, least.row);
-      if (least.row < least.page.getPositionCount() || least.turnPage()) {
-        cursors.add(least);
+      Cursor least = cursors.first();
+      output.addRow(least.current.page, least.row);
+      if (least.advance()) {
+        cursors.changed();
+      } else {
+        cursors.dequeue();
       }
     }
     return output.rows() == 0 ? endOfData() : output.take();

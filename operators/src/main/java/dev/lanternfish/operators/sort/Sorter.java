@@ -73,6 +73,12 @@ public final class Sorter implements Stage {
 
   @Override
   public Iterator<Page> finish() {
+    // Memory was short, and whoever reads the sorted rows will need some.
+    return spilled.isEmpty() ? mergeAll() : Pages.then(spill(takeRuns(), 0), this::mergeAll);
+  }
+
+  private Iterator<Page> mergeAll() {
+    memory.forceResize(runBytes + unsorted.retainedBytes());
     List<Iterator<Page>> streams = new ArrayList<>();
     spilled.forEach(run -> streams.add(run.file().iterator()));
     streams.addAll(takeRuns());

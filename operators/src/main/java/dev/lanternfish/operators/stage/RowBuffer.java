@@ -3,6 +3,7 @@ package dev.lanternfish.operators.stage;
 import dev.lanternfish.core.type.SqlType;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
+import io.trino.spi.block.Block;
 import java.util.List;
 
 /** Copies of rows in flat blocks, so that they pin nothing of the pages they came from. */
@@ -21,6 +22,16 @@ public final class RowBuffer {
     builder.declarePositions(to - from);
     for (int column = 0; column < page.getChannelCount(); column++) {
       builder.getBlockBuilder(column).appendBlockRange(page.getBlock(column), from, to - from);
+    }
+  }
+
+  public void addRow(Page page, int row) {
+    builder.declarePosition();
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      Block block = page.getBlock(column);
+      builder
+          .getBlockBuilder(column)
+          .append(block.getUnderlyingValueBlock(), block.getUnderlyingValuePosition(row));
     }
   }
 

@@ -14,7 +14,7 @@ public final class Spilling {
   private static final long MOST_BYTES = 1 << 30;
 
   /** What a page of results can take as Java objects. */
-  private static final long PAGE_WORK_BYTES = 8 << 20;
+  private static final long PAGE_WORK_BYTES = 16 << 20;
 
   private Spilling() {}
 

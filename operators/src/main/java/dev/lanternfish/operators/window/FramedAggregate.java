@@ -11,7 +11,6 @@ import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -35,10 +34,10 @@ final class FramedAggregate implements WindowFunction {
 
   private final @Nullable Vector filter;
 
-/** All zeros: there is one group. */
-private final int[] groups;
+  /** All zeros: there is one group. */
+  private final int[] groups;
 
-/** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
+  /** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
   private final @Nullable SqlType stateType;
 
   private final Map<Integer, Vector> blockStates = new HashMap<>();
@@ -63,7 +62,7 @@ private final int[] groups;
             : Functions.aggregateStateType(call.function(), types);
     groups = new int[rows.size()];
     filter = call.filter() == null ? null : rows.column(call.filter());
-accumulator = create.get();
+    accumulator = create.get();
   }
 
   @Override
@@ -120,8 +119,15 @@ accumulator = create.get();
   }
 
   private void add(Accumulator target, int from, int to) {
-    if (filter == null) { target.add(groups, arguments, from, to); } else {
- for (int row = from; row < to; row++) { if (Boolean.TRUE.equals(filter.get(row))) { target.add(groups, arguments, row, row + 1); } } }
+    if (filter == null) {
+      target.add(groups, arguments, from, to);
+    } else {
+      for (int row = from; row < to; row++) {
+        if (Boolean.TRUE.equals(filter.get(row))) {
+          target.add(groups, arguments, row, row + 1);
+        }
+      }
+    }
     rows.addWork(to - from);
   }
 }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Functions;
-import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -125,8 +124,7 @@ public final class Terms {
   /** {@code raise_error} is marked volatile only to keep it from being folded. */
   public static boolean isVolatileFunction(Term.Call call) {
     return !call.function().equals(RAISE_ERROR)
-        && Functions.resolve(call.function(), types(call.arguments())).volatility()
-            == Volatility.VOLATILE;
+        && Functions.resolve(call.function(), types(call.arguments())).isVolatile();
   }
 
   /** Whether a condition must see just the rows that reach it as written, no more and no fewer. */

@@ -11,7 +11,6 @@ import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
-import dev.lanternfish.expr.Volatility;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -95,7 +94,7 @@ final class Typing {
 
   Signature resolve(String function, List<Term> arguments) {
     Signature signature = Functions.resolve(function, Terms.types(arguments));
-    if (signature.volatility() == Volatility.VOLATILE) {
+    if (signature.isVolatile()) {
       findings.noteVolatileCall();
     }
     return new Signature(
