@@ -4,6 +4,7 @@ import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
@@ -11,10 +12,13 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,27 @@ class TransactionTest {
     }
     assertThat(other.read()).hasSize(3);
     assertThat(other.catalog.snapshot().contains("job/nightly")).isTrue();
+  }
+
+  @Test
+  void aTableCommittedByAClockThatRanAheadCanStillBeChanged() {
+    List<Consumer<Warehouse>> changes =
+        List.of(
+            late -> late.insert(List.of(row(2L))),
+            late ->
+                late.commit(transaction -> transaction.addColumn(T, column("note", SqlType.TEXT))),
+            late -> late.insert(List.of(row(3L, "c"))));
+    for (Consumer<Warehouse> change : changes) {
+      String key = one.table().source().metadataLocation().substring(store.uri("").length());
+      String tomorrow = "$1" + Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+      store.put(
+          key,
+          new String(store.get(key).orElseThrow(), UTF_8)
+              .replaceAll("((?:timestamp|updated)-ms\":)\\d+", tomorrow)
+              .getBytes(UTF_8));
+      change.accept(new Warehouse(store));
+    }
+    assertThat(other.read()).containsExactlyInAnyOrder(row(1L, null), row(2L, null), row(3L, "c"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -83,7 +84,7 @@ public final class TableEditor {
       }
     }
     return store(
-        table
+        notAfterNow(table)
             .updateSchema(after.iceberg())
             .replaceProperties(after.properties(table.properties())));
   }
@@ -133,13 +134,29 @@ public final class TableEditor {
 
   /** Only the new snapshot is kept: older ones live on in the catalog's older versions. */
   private String snapshot(TableMetadata table, Function<BaseTable, SnapshotUpdate<?>> change) {
-    Staging staging = new Staging(table);
+    Staging staging = new Staging(notAfterNow(table));
     SnapshotUpdate<?> update = change.apply(new BaseTable(staging, table.uuid(), _ -> {}));
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
     update.commit();
     long current = staging.current().currentSnapshot().snapshotId();
     return store(staging.current().removeSnapshotsIf(snapshot -> snapshot.snapshotId() != current));
+  }
+
+  /**
+   * Iceberg refuses a version whose time is over a minute before the last one's, so a clock that
+   * once ran ahead would stop all writes. The catalog orders versions, so these times can be moved.
+   */
+  private static TableMetadata notAfterNow(TableMetadata table) {
+    long now = System.currentTimeMillis();
+    if (table.lastUpdatedMillis() <= now) {
+      return table;
+    }
+    ObjectNode json =
+        Json.read(TableMetadataParser.toJson(table).getBytes(UTF_8), ObjectNode.class);
+    json.put("last-updated-ms", now).remove("metadata-log");
+    json.path("snapshot-log").forEach(entry -> ((ObjectNode) entry).put("timestamp-ms", now));
+    return TableMetadataParser.fromJson(json.toString());
   }
 
   private String store(TableMetadata table) {
