@@ -4,13 +4,16 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Types as SQL text names them. */
+/** Types as SQL text and the wire protocol name them. */
 public final class TypeNames {
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_STRING_LENGTH = 10_485_760;
@@ -82,6 +85,15 @@ public final class TypeNames {
           throw new SqlException(
               SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");
     };
+  }
+
+  public static Optional<SqlType> byOid(int oid) {
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind != Kind.ARRAY)
+        .map(SqlType::of)
+        .flatMap(type -> Stream.of(type, SqlType.arrayOf(type)))
+        .filter(type -> oid != 0 && type.oid() == oid)
+        .findFirst();
   }
 
   private static int bounded(String what, int value, int most) {

@@ -104,9 +104,8 @@ final class Typing {
         signature.columns().stream()
             .map(column -> new Column(column.name(), Padding.keep(column.type(), arguments)))
             .toList(),
-        signature.volatility(),
-        signature.strict(),
-        signature.canFail());
+        signature.isVolatile(),
+        signature.strict());
   }
 
   Term call(String function, Term... arguments) {
