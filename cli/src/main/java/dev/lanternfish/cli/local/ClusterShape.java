@@ -74,10 +74,6 @@ public record ClusterShape(
     return new ClusterShape(workers, coordinators, port, store, memory, coordinatorMemory);
   }
 
-  public ClusterShape withStore(NodeConfig.Store other) {
-    return new ClusterShape(workers, coordinators, port, other, workerMemory, coordinatorMemory);
-  }
-
   private static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;

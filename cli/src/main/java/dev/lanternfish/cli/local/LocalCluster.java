@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.engine.catalog.Bootstrap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -144,20 +145,24 @@ public final class LocalCluster {
             "PGPORT",
             Integer.toString(saved.shape.port() + coordinator),
             "PGUSER",
-            "admin",
+            Bootstrap.ADMINISTRATOR,
             "PGPASSWORD",
             saved.adminPassword,
             "PGDATABASE",
-            "lanternfish"));
+            Bootstrap.DATABASE));
   }
 
   public String jdbcUrl(int coordinator) throws IOException {
-    return "jdbc:postgresql://127.0.0.1:" + (saved().shape.port() + coordinator) + "/lanternfish";
+    return "jdbc:postgresql://127.0.0.1:"
+        + (saved().shape.port() + coordinator)
+        + "/"
+        + Bootstrap.DATABASE;
   }
 
   /** Connects as the administrator. */
   public Connection connect(int coordinator) throws IOException, SQLException {
-    return DriverManager.getConnection(jdbcUrl(coordinator), "admin", saved().adminPassword);
+    return DriverManager.getConnection(
+        jdbcUrl(coordinator), Bootstrap.ADMINISTRATOR, saved().adminPassword);
   }
 
   private void checkChange(ClusterShape from, ClusterShape to) throws IOException {
