@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 
 /** Starts statements that would run for minutes, and ends them by every route. */
 record Canceller(Client client) {
+  /** Past a client's patience, so only a statement that still reports progress lasts this long. */
+  private static final long GIVE_UP_SECONDS = 2 * Client.PATIENCE.toSeconds();
+
   enum Route {
     CANCEL_REQUEST("57014"),
     CANCEL_QUERY("57014"),
@@ -86,8 +89,15 @@ record Canceller(Client client) {
           Thread.startVirtualThread(
               () -> {
                 try {
-                  // Repeated, since the statement may not have begun. The socket's timeout ends it.
+                  double deadline = other.recorder.now() + GIVE_UP_SECONDS;
+                  // Repeated for CANCEL QUERY, which must find the statement. The driver cancels
+                  // once.
                   while (!ended.await(delay.toMillis(), TimeUnit.MILLISECONDS)) {
+                    if (other.recorder.now() > deadline) {
+                      other.recorder.surprise(
+                          Violation.Promise.CANCEL, "%s went on despite %s", prompt.tag(), route);
+                      sql.connection().abort(Runnable::run);
+                    }
                     switch (route) {
                       case CANCEL_REQUEST -> statement.cancel();
                       case CANCEL_QUERY -> cancelQuery(other, prompt, end);
