@@ -63,6 +63,11 @@ two as well, and the later commit had one more warm-up run for the ticket querie
 | TPC-H 3 | 1,473 | 1,038 |
 | TPC-H 18 | 3,591 | 2,632 |
 
+A merge first compared rows through their blocks, with a removal and an insertion in the heap for each
+row. It now compares one long for each key and sifts in place. A median of 20 million values, which
+sorts on one thread, went from 25 to 15 s of CPU (one run each, on a busy machine). That is still slow;
+selection instead of a sort was not tried.
+
 ## Splits
 
 A split was one row group. On 80 workers over MinIO, a `count(*)` with a filter on `status` over two
