@@ -56,3 +56,10 @@ embedding; it looks that type up with two nested recursive queries, so the binde
 
 Running the same psql scripts on PostgreSQL found one wrong answer: `SET TIME ZONE -3` counted west where PostgreSQL
 counts east.
+
+## A lost cancel
+
+A cancel first went only to the statement that was executing. The fault check on separate machines cancelled two `INSERT`s
+during a store outage, while they were still waiting for the catalog in Parse. Nothing was executing, so the cancel was
+dropped, and each later ran for nine minutes and made 385,000 calls. A cancel now belongs to the client's whole request,
+from its first message until it is answered, and is checked after Parse, at Execute and at the commit (`EarlyCancelTest`).

@@ -63,7 +63,10 @@ final class Conversation {
       case 'D' -> attempt(() -> describe(message));
       case 'E' -> attempt(() -> session.execute(message.string(), Math.max(0, message.integer())));
       case 'C' -> attempt(() -> close(message));
-      case 'H' -> out.flush();
+      case 'H' -> {
+        session.requestAnswered();
+        out.flush();
+      }
       // The rest of a COPY that has already failed.
       case 'd', 'c', 'f' -> {}
       default ->
@@ -88,6 +91,7 @@ final class Conversation {
   }
 
   private void ready() {
+    session.requestAnswered();
     skipUntilSync = false;
     session
         .reportedSettings()

@@ -54,6 +54,11 @@ public interface Session extends AutoCloseable {
   /** Commits the implicit transaction, if one is open. */
   void sync();
 
+  /**
+   * The client now has all that it asked for, so a cancel that came meanwhile no longer applies.
+   */
+  void requestAnswered();
+
   /** Aborts the transaction, because the client is being sent an error. */
   void fail();
 

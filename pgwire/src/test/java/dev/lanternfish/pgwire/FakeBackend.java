@@ -174,6 +174,9 @@ final class FakeBackend implements Backend {
     public void sync() {}
 
     @Override
+    public void requestAnswered() {}
+
+    @Override
     public void fail() {
       events.add("failed");
     }

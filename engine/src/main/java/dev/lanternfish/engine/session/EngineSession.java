@@ -78,6 +78,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void query(String sql) {
+    runner.requestBegun();
     statements.remove("");
     portals.remove("");
     List<Statement> script = SqlParser.parse(sql);
@@ -96,6 +97,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void prepare(String name, String sql, List<SqlType> declaredTypes) {
+    runner.requestBegun();
     List<Statement> script = SqlParser.parse(sql);
     if (script.size() > 1) {
       throw new SqlException(
@@ -108,9 +110,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     }
     Statement statement = script.getFirst();
     transaction.checkMayRun(statement);
-    Scope scope = startStatement(new Activity(user, ""), List.of());
-    statements.add(
-        name, new Prepared(statement, dispatcher.describe(scope, statement, declaredTypes)));
+    statements.add(name, new Prepared(statement, runner.describe(statement, declaredTypes)));
   }
 
   @Override
@@ -121,6 +121,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void bind(
       String portal, String statement, List<Expr.Constant> parameters, List<Format> formats) {
+    runner.requestBegun();
     Prepared prepared = statements.get(statement);
     transaction.checkMayRun(prepared.statement());
     RowShape shape =
@@ -135,6 +136,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void execute(String name, long maxRows) {
+    runner.requestBegun();
     Portal portal = portals.get(name);
     transaction.checkMayRun(portal.statement());
     runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, () -> {});
@@ -153,6 +155,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void sync() {
     transaction.commitIfImplicit();
+  }
+
+  @Override
+  public void requestAnswered() {
+    runner.requestAnswered();
   }
 
   @Override

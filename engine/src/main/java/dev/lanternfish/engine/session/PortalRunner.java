@@ -5,14 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.RowShape;
+import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.StaleStatementException;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
@@ -20,6 +23,8 @@ import io.trino.spi.Page;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a session's portals, one at a time, and sends their results. */
@@ -31,6 +36,9 @@ final class PortalRunner {
   private boolean listing = true;
   private volatile @Nullable Activity current;
   private volatile @Nullable SqlException abandoned;
+
+  /** While the client waits, this takes a cancel, even one that comes between two statements. */
+  private volatile @Nullable CompletableFuture<SqlException> request;
 
   PortalRunner(EngineSession session, Activities activities, Client client, Dispatcher dispatcher) {
     this.session = session;
@@ -78,6 +86,23 @@ final class PortalRunner {
     tag.ifPresentOrElse(client::complete, client::suspend);
   }
 
+  /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */
+  Session.Signature describe(Statement statement, List<SqlType> declaredTypes) {
+    var activity = new Activity(session.user(), "");
+    Future<?> timeout =
+        activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    try {
+      Session.Signature signature =
+          dispatcher.describe(
+              session.startStatement(activity, List.of()), statement, declaredTypes);
+      activity.checkNotCancelled();
+      checkNotStopped();
+      return signature;
+    } finally {
+      timeout.cancel(false);
+    }
+  }
+
   /** Binds and plans a cursor's query, which runs as its rows are fetched. */
   void declare(Portal portal, DataStatement.Query query) {
     begin(portal, query);
@@ -123,7 +148,21 @@ final class PortalRunner {
     listing = false;
   }
 
+  void requestBegun() {
+    if (request == null) {
+      request = new CompletableFuture<>();
+    }
+  }
+
+  void requestAnswered() {
+    request = null;
+  }
+
   void cancel(SqlException reason) {
+    CompletableFuture<SqlException> waiting = request;
+    if (waiting != null) {
+      waiting.complete(reason);
+    }
     Activity activity = current;
     if (activity != null) {
       activity.cancel(reason);
@@ -140,6 +179,10 @@ final class PortalRunner {
     SqlException reason = abandoned;
     if (reason != null) {
       throw reason;
+    }
+    CompletableFuture<SqlException> waiting = request;
+    if (waiting != null && waiting.isDone()) {
+      throw waiting.join();
     }
     Activity activity = current;
     if (activity != null) {

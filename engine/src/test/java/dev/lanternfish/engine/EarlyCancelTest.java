@@ -1,0 +1,163 @@
+package dev.lanternfish.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.cluster.ControlPlane;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A cancel must hold wherever it finds a statement, and not outlast the client's request. */
+@Timeout(60)
+class EarlyCancelTest {
+  private static final String INSERT = "INSERT INTO t VALUES (1)";
+
+  private Runnable duringRead = () -> {};
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          duringRead.run();
+          return super.get(key);
+        }
+      };
+  private final Catalog catalog = new Catalog(store);
+  private final Transport transport = new Transport("test", 1);
+  private final RpcServer rpc =
+      RpcServer.start(
+          transport, new RpcServer.Config("coordinator", "127.0.0.1", null, 0, "secret"));
+  private final ControlPlane cluster =
+      new ControlPlane(
+          rpc,
+          store,
+          catalog,
+          new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0),
+          () -> Load.NONE);
+  private final Coordinator coordinator =
+      new Coordinator(
+          rpc,
+          cluster,
+          catalog,
+          new Storage(store, S3Settings.NONE),
+          (_, _, _, _) -> {
+            throw new IllegalStateException("the statement ran");
+          },
+          new NoCalls());
+  private Session session;
+
+  @BeforeEach
+  void connect() {
+    Bootstrap.ensure(catalog, "password");
+    session =
+        coordinator.open(
+            Bootstrap.ADMINISTRATOR, Bootstrap.DATABASE, Map.of(), new CollectingClient());
+    session.query("CREATE TABLE t (id int)");
+    session.requestAnswered();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    rpc.close();
+    transport.close();
+  }
+
+  private void cancel() {
+    coordinator.cancel(session.cancelKey());
+  }
+
+  @Test
+  void whileAStatementIsPrepared() {
+    duringRead = this::cancel;
+    assertThatThrownBy(() -> session.prepare("", INSERT, List.of()))
+        .hasMessageContaining("user request");
+  }
+
+  @Test
+  void betweenPreparingAndRunning() {
+    session.prepare("", INSERT, List.of());
+    cancel();
+    session.bind("", "", List.of(), List.of());
+    assertThatThrownBy(() -> session.execute("", 0)).hasMessageContaining("user request");
+  }
+
+  @Test
+  void justBeforeTheCommit() {
+    session.prepare("", "DROP TABLE t", List.of());
+    session.bind("", "", List.of(), List.of());
+    session.execute("", 0);
+    long version = catalog.snapshot().version();
+    duringRead = this::cancel;
+    assertThatThrownBy(session::sync).hasMessageContaining("user request");
+    assertThat(catalog.snapshot().version()).isEqualTo(version);
+  }
+
+  @Test
+  void notOnceTheClientHasItsAnswer() {
+    session.prepare("", INSERT, List.of());
+    session.requestAnswered();
+    cancel();
+    session.bind("", "", List.of(), List.of());
+    assertThatThrownBy(() -> session.execute("", 0)).hasMessage("the statement ran");
+  }
+
+  @Test
+  void aTimeoutCountsThePreparing() {
+    session.query("SET statement_timeout = 500");
+    duringRead = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+    assertThatThrownBy(() -> session.prepare("", INSERT, List.of()))
+        .hasMessageContaining("statement timeout");
+  }
+
+  private static final class NoCalls implements ModelCalls {
+    @Override
+    public ModelCaller caller(StatementContext statement) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public StatementCalls open(StatementContext statement, CallStats spent, long maxHedges) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void limitUsers(ToDoubleFunction<String> costLeft) {}
+
+    @Override
+    public void erase(Model retired) {}
+
+    @Override
+    public long callsInFlight() {
+      return 0;
+    }
+
+    @Override
+    public long bufferedBytes() {
+      return 0;
+    }
+  }
+}
