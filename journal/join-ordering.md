@@ -22,6 +22,17 @@ plan. Preparing to read the plans at scale 10, and then reading them, showed thr
 - Queries 2 and 17 read their subquery's outer keys twice, and joining the result back was estimated at 2 rows
   from two inputs of 2,000. The join back now supplies the empty groups itself, and is taken to keep its rows.
 
+## Estimates of calls need more than a count of values
+The same statistics feed EXPLAIN. For `status = 'open'` on 120,000 sample tickets, 4,500 rows qualify.
+
+| estimate from | rows |
+|---|---|
+| 1 over the number of distinct values | 40,000 |
+| the first 1,000 rows of 12 files | 1,616 |
+| rows from across a row group of 12 files | 5,607 |
+
+The first rows were a wrong guess: open tickets are the recent ones, within a file as well as within the table.
+
 ## What is left
 There are no run-time filters, and a HAVING is guessed to keep a third. So query 18 hashes all 60 million
 lineitem rows to meet 624 orders, and query 21 hashes lineitem twice.

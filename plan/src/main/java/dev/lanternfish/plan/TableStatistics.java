@@ -16,10 +16,16 @@ public record TableStatistics(double rows, Map<Integer, ColumnStatistics> column
    *
    * @param averageBytes of one value, uncompressed
    * @param min of a number, or of a date or time in the unit of its layout, as is {@code max}
+   * @param shares for text with few values, the share of the rows that has each; else empty
    */
   public record ColumnStatistics(
-      double distinctValues, double nullFraction, double averageBytes, double min, double max) {
+      double distinctValues,
+      double nullFraction,
+      double averageBytes,
+      double min,
+      double max,
+      Map<String, Double> shares) {
     public static final ColumnStatistics UNKNOWN =
-        new ColumnStatistics(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
+        new ColumnStatistics(Double.NaN, Double.NaN, Double.NaN, Double.NaN, Double.NaN, Map.of());
   }
 }

@@ -80,13 +80,13 @@ final class Quillfield implements CatalogView, Planner.Environment {
 
   private static Described key(String name, double max) {
     return new Described(
-        new Column(name, SqlType.BIGINT), new ColumnStatistics(Double.NaN, 0, 8, 1, max));
+        new Column(name, SqlType.BIGINT), new ColumnStatistics(Double.NaN, 0, 8, 1, max, Map.of()));
   }
 
   private static Described text(String name, double bytes) {
     return new Described(
         new Column(name, SqlType.TEXT),
-        new ColumnStatistics(Double.NaN, 0, bytes, Double.NaN, Double.NaN));
+        new ColumnStatistics(Double.NaN, 0, bytes, Double.NaN, Double.NaN, Map.of()));
   }
 
   private void table(String name, double rows, Described... described) {

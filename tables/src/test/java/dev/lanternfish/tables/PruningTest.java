@@ -20,6 +20,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -88,8 +89,11 @@ class PruningTest {
     assertThat(warehouse.storage.splits(february)).hasSize(1);
     assertThat(warehouse.storage.statistics(february).rows()).isEqualTo(28);
     assertThat(warehouse.storage.statistics(february).columns())
-        .containsEntry(0, new TableStatistics.ColumnStatistics(28, 0, 8, 31, 58))
-        .containsEntry(2, new TableStatistics.ColumnStatistics(1, 0, 1, Double.NaN, Double.NaN));
+        .containsEntry(0, new TableStatistics.ColumnStatistics(28, 0, 8, 31, 58, Map.of()))
+        .containsEntry(
+            2,
+            new TableStatistics.ColumnStatistics(
+                1, 0, 1, Double.NaN, Double.NaN, Map.of("a", 1.0)));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -50,6 +51,19 @@ class CallCountTest {
       }
     }
     return tests;
+  }
+
+  @Test
+  void explainEstimatesFromASampleAndMakesNoCall() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      CLUSTER.gateway().reset();
+      assertThat(
+              sql.rows("EXPLAIN SELECT ai_summarize(body) FROM tickets WHERE category = 'refund'")
+                  .getLast()
+                  .getFirst())
+          .contains("total: calls 12,");
+      assertThat(CLUSTER.gateway().stats().arrivals).isZero();
+    }
   }
 
   private static void check(Matcher parts) throws Exception {

@@ -30,19 +30,18 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
       double nullFraction,
       double bytes,
       double min,
-      double max) {
+      double max,
+      Map<String, Double> shares) {
+    /** Values that no table's statistics describe. */
+    static Values derived(double distinct, double tableRows, double bytes) {
+      return new Values(distinct, false, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of());
+    }
+
     static Values unknown(SqlType type, double rows) {
       boolean wide =
           type.layout() == Layout.ARRAY
               || (type.layout() == Layout.BYTES && type.kind() != Kind.NUMERIC);
-      return new Values(
-          rows,
-          false,
-          rows,
-          0,
-          wide ? GUESSED_TEXT_BYTES : FIXED_WIDTH_BYTES,
-          Double.NaN,
-          Double.NaN);
+      return derived(rows, rows, wide ? GUESSED_TEXT_BYTES : FIXED_WIDTH_BYTES);
     }
   }
 
@@ -56,7 +55,7 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
           literal.value() == null || guess.bytes == FIXED_WIDTH_BYTES
               ? FIXED_WIDTH_BYTES
               : literal.value().toString().length();
-      return new Values(1, true, 1, 0, bytes, Double.NaN, Double.NaN);
+      return Values.derived(1, 1, bytes);
     }
     List<Values> parts = term.arguments().stream().map(this::of).toList();
     if (parts.isEmpty()) {
@@ -71,7 +70,7 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
         guess.bytes == FIXED_WIDTH_BYTES
             ? FIXED_WIDTH_BYTES
             : parts.stream().mapToDouble(Values::bytes).sum();
-    return new Values(distinct, false, tableRows, 0, bytes, Double.NaN, Double.NaN);
+    return Values.derived(distinct, tableRows, bytes);
   }
 
   public double bytes(Collection<Variable> variables) {

@@ -135,7 +135,8 @@ public final class Estimator {
             ? Estimate.Values.unknown(type, rows).bytes()
             : column.averageBytes(),
         column.min(),
-        column.max());
+        column.max(),
+        column.shares());
   }
 
   private static Estimate filtered(Estimate input, Term condition) {
@@ -171,8 +172,7 @@ public final class Estimator {
             input.of(call.arguments().getFirst()).bytes() * input.rows() / Math.max(groups, 1);
         columns.put(
             call.variable(),
-            new Estimate.Values(
-                Math.max(groups, 1), false, Math.max(groups, 1), 0, bytes, Double.NaN, Double.NaN));
+            Estimate.Values.derived(Math.max(groups, 1), Math.max(groups, 1), bytes));
       }
     }
     return new Estimate(groups, columns);
@@ -209,9 +209,7 @@ public final class Estimator {
         bytes = Math.max(bytes, values.bytes());
       }
       columns.put(
-          union.variables().get(i),
-          new Estimate.Values(
-              distinct, false, Math.max(rows, 1), 0, bytes, Double.NaN, Double.NaN));
+          union.variables().get(i), Estimate.Values.derived(distinct, Math.max(rows, 1), bytes));
     }
     return new Estimate(rows, columns);
   }

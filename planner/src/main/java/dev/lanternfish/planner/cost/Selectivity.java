@@ -12,6 +12,7 @@ import java.util.Set;
 /** The share of rows that a condition keeps. */
 public final class Selectivity {
   private static final double EQUALITY = 0.1;
+  private static final double UNSAMPLED_VALUE = 0.01;
   private static final double RANGE = 1 / 3.0;
   private static final double PATTERN = 0.05;
   private static final double OTHER = 0.5;
@@ -66,8 +67,8 @@ public final class Selectivity {
       case Term.Literal literal -> Boolean.TRUE.equals(literal.value()) ? 1 : 0;
       case Term.Call call ->
           switch (call.function()) {
-            case "=" -> ofEquality(arguments.getFirst(), input);
-            case "<>" -> 1 - ofEquality(arguments.getFirst(), input);
+            case "=" -> ofEquality(arguments, input);
+            case "<>" -> 1 - ofEquality(arguments, input);
             case "<", "<=", ">", ">=" -> RANGE;
             case "~~", "~~*", "~", "~*" -> PATTERN;
             case "!~~", "!~~*", "!~", "!~*" -> 1 - PATTERN;
@@ -83,20 +84,29 @@ public final class Selectivity {
                         .reduce(1, (a, b) -> a * b);
             case COALESCE -> of(arguments.getFirst(), input);
             case IS_NULL -> Math.max(input.of(arguments.getFirst()).nullFraction(), PATTERN);
-            case IS_DISTINCT_FROM -> 1 - ofEquality(arguments.getFirst(), input);
-            case IN ->
-                Math.min(1, (arguments.size() - 1) * ofEquality(arguments.getFirst(), input));
+            case IS_DISTINCT_FROM -> 1 - ofEquality(arguments, input);
+            case IN -> ofEquality(arguments, input);
             default -> OTHER;
           };
       default -> OTHER;
     };
   }
 
-  private static double ofEquality(Term term, Estimate input) {
-    Estimate.Values values = input.of(term);
-    return values.distinctKnown()
-        ? 1 / values.distinct()
-        : Math.max(EQUALITY, 1 / values.distinct());
+  /** The share of rows in which the first operand equals any of the others. */
+  private static double ofEquality(List<Term> operands, Estimate input) {
+    Estimate.Values values = input.of(operands.getFirst());
+    double even =
+        values.distinctKnown() ? 1 / values.distinct() : Math.max(EQUALITY, 1 / values.distinct());
+    return Math.min(
+        1,
+        operands.stream()
+            .skip(1)
+            .mapToDouble(
+                other ->
+                    !values.shares().isEmpty() && other instanceof Term.Literal(_, String text)
+                        ? values.shares().getOrDefault(text, UNSAMPLED_VALUE)
+                        : even)
+            .sum());
   }
 
   /**

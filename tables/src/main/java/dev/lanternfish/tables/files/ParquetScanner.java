@@ -101,14 +101,14 @@ public final class ParquetScanner implements Scanner {
   @Override
   public TableStatistics statistics(Scan scan) {
     TableSchema schema = TableSchema.ofColumns(scan.source().columns());
-    ScanSource.File first = files(scan).getFirst();
+
     return estimator.estimate(
         scan,
         eachFile(
             files(scan),
             file -> RowGroupMetrics.asFile(matching(scan, schema, file), locate(schema, file))),
-        first,
-        locate(schema, first));
+        List.of(new Estimator.Candidate(files(scan).getFirst(), 1)),
+        file -> locate(schema, file));
   }
 
   private List<BlockMetadata> matching(Scan scan, TableSchema schema, ScanSource.File file) {

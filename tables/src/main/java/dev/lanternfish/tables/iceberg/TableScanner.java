@@ -21,8 +21,6 @@ import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,9 +140,12 @@ public final class TableScanner implements Scanner {
       return new TableStatistics(0, Map.of());
     }
     TableMetadata table = table(scan);
-    ScanSource.File largest =
-        file(Collections.max(files, Comparator.comparingLong(DataFile::recordCount)));
-    return estimator.estimate(scan, files, largest, locate(table, TableSchema.of(table), largest));
+    List<Estimator.Candidate> candidates =
+        files.stream()
+            .map(file -> new Estimator.Candidate(file(file), file.recordCount()))
+            .toList();
+    return estimator.estimate(
+        scan, files, candidates, file -> locate(table, TableSchema.of(table), file));
   }
 
   private TableMetadata table(Scan scan) {
