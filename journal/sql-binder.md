@@ -61,3 +61,16 @@ spaces of that type are not compared.
 
 The test tables are small enough for the coordinator to read alone, so at first no generated query had an exchange. A
 second schema hides each table in one of 12,000 rows, behind a filter that cannot prune.
+
+## Two differences that were first only documented
+
+**A time in a view or a default.** Views and defaults are stored as text and bound at each use, so
+`at < '2026-03-01 10:00'` meant another instant to each reader, and `DEFAULT 'now'` moved. One way out was to store the
+defining session's zone and clock beside the text, which changes two stored formats. Instead the binder writes each such
+literal's value into the text, as `pg_get_viewdef` shows it in PostgreSQL. It goes by position, since the same string can
+be text in one place and a time in another. Only this way was built.
+
+**The padding of a `char(n)`.** Values are stored trimmed and padded by their type, so `array_agg(c)` and `max(c)`, whose
+types drop the length, lost it. They now keep the length when all inputs agree on it. An array of mixed lengths is refused:
+4 of 10,000 generated operations. `coalesce(c, 'x')` is too common to refuse over trailing spaces, and stays a stated
+difference.

@@ -30,6 +30,7 @@ SELECT 'aa' ~ '(a)\1'
 SELECT 'infinity'::date
 SELECT count(*) FROM pg_stat_activity
 SELECT count(*) FROM information_schema.triggers
+SELECT string_agg(name::bytea, ',') FROM agents
 SELECT current_time
 SELECT ARRAY[team, 'x'] FROM agents
 SELECT array_agg(coalesce(team, 'x')) FROM agents

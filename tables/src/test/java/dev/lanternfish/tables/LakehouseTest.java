@@ -5,6 +5,7 @@ import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.type.Column;
@@ -113,6 +114,22 @@ class LakehouseTest {
     assertThat(source.columns())
         .containsExactly(new Column("id", SqlType.BIGINT), new Column("body", SqlType.TEXT));
     assertThat(warehouse.read(source)).containsExactlyInAnyOrder(row(2L, "b"), row(3L, "c"));
+  }
+
+  @Test
+  void aMissingCodecIsNamedAndNotCalledCorrupt() throws Exception {
+    Python.run(
+        directory,
+        """
+        import pyarrow, pyarrow.parquet
+        for codec in 'lz4', 'brotli':
+            pyarrow.parquet.write_table(pyarrow.table({'id': [1]}), codec + '.parquet', compression=codec)""");
+    for (String codec : List.of("lz4", "brotli")) {
+      assertThatThrownBy(
+              () ->
+                  warehouse.read(warehouse.files("parquet", directory.resolve(codec + ".parquet"))))
+          .hasMessageMatching("(?i)the " + codec + ".* compression of .* is not supported");
+    }
   }
 
   @Test

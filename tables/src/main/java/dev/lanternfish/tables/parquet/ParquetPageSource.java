@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.io.ColumnIO;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetPageSource implements PageSource {
   private static final long PAGE_BYTES = 1 << 20;
   private static final int PAGE_ROWS = 8192;
+  private static final Set<String> MISSING_CODECS = Set.of("BROTLI", "LZ4_RAW");
 
   private final ScanSource.File file;
   private final List<ColumnIO> read = new ArrayList<>();
@@ -51,6 +53,7 @@ final class ParquetPageSource implements PageSource {
       List<Channel> channels) {
     this.file = file;
     channels.forEach(channel -> loaders.add(loader(channel)));
+    rowGroups.forEach(this::checkCodecs);
     ParquetReaderOptions options =
         StoreDataSource.options()
             .withMaxReadBlockSize(DataSize.ofBytes(PAGE_BYTES))
@@ -86,6 +89,20 @@ final class ParquetPageSource implements PageSource {
       source.close();
       throw ParquetFiles.failure(file, e);
     }
+  }
+
+  /** The reader would report such a file as corrupt. */
+  private void checkCodecs(BlockMetadata group) {
+    read.stream()
+        .flatMap(column -> RowGroupMetrics.chunks(group, column))
+        .map(chunk -> chunk.getCodec().name())
+        .filter(MISSING_CODECS::contains)
+        .findFirst()
+        .ifPresent(
+            codec -> {
+              throw SqlException.unsupported(
+                  "the " + codec + " compression of \"" + file.uri() + "\"");
+            });
   }
 
   private Function<SourcePage, Block> loader(Channel channel) {
