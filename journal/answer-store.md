@@ -30,8 +30,18 @@ another went. 4 workers, 2.1 million answers, a directory store, one worker kill
 
 A lost owner's shards scatter over all the others, so each loads little: 175,000 answers here, and 46,000 for 40 million
 answers over 30 owners. The warm copy pays every night to save half a second after a failure, while the lost owner's
-permits are out for 5 s anyway. It was removed. With S3 and a month of segments the reload is slower, and that was not
-measured; look-ups wait 10 s for it at most.
+permits are out for 5 s anyway. It was removed.
+
+That measurement misled me. On 80 machines over MinIO, with 11 million answers, killing an owner made analysts' queries
+take up to 21 s. Its replacement was a worker that had owned nothing, so it needed a little from every segment of every
+owner: over a thousand files, read three at a time, while look-ups waited up to 10 s for each load. (That is the cause
+as read from the code; the fix has not been run on those machines.) A warm copy among the owners would not have helped
+such a newcomer. Now a small statement waits 250 ms behind a long load and then pays, 16 reads are open at once, and small
+segments merge after 20 s instead of 120. A large statement waits while the load moves. With a month of segments a
+takeover will still read every file's index, which was not measured.
+
+I expected 40 million answers to outlast a 10 s wait after every disk was wiped, and to be paid for in part. None was,
+probably because segments load oldest first and the replay asks in the same order. Peak memory was 1,750 MB of 2 GB.
 
 A bad night leaves a few answers behind. After one of 527,000 calls with two workers and a coordinator killed, a second
 run paid for 1,208 (0.2%).
@@ -51,3 +61,6 @@ collector copying waiting rows. (The fix measured here weighted the stored answe
 answers grow the window.) I was sure that LZ4 was the cost of a look-up, and it was not. Inserts were another matter:
 random keys miss the cache at each level of the default skip list, and a hashed write buffer took the store's thread
 from 12.0 s to 8.2 s over 40 s of the job.
+
+On a quiet machine the final figure is 72,000 rows a second a core for 8 million rows, scanning and writing included. The
+target of 100,000 is missed. A stored answer still costs a hash, a trip to its owner with its text, and a look-up.

@@ -46,6 +46,6 @@ with and without that one-time cost.
 
 ## Where it ended
 
-The target is missed; docs/benchmarks.md has the figures. What is left is spread thin over Netty's HTTP/2 codec, system
+The target is missed: on a quiet machine, 257 s on new JVMs and 138 s on warm ones. What is left is spread thin over Netty's HTTP/2 codec, system
 calls, JSON and hash tables. Bursts of 20 ms or a codec of our own might close some of the gap. They were not tried, since
 two cores across the cluster limit nothing while the quota does.
