@@ -1,0 +1,62 @@
+# The fault check
+
+## The problem
+
+Each module had fault tests of its own, one fault at a time, and the simulation covers only the control plane. Nothing
+ran all kinds of statement together under faults and judged them without the engine's counters. The check was written
+from the promises and the manual, apart from the code that it judges.
+
+## Method
+
+Clients write down what they send and get, on the gateway's clock. Rules read that record afterwards, so they are pure
+functions and a unit test can plant a breach of each. The check needs only JDBC URLs and a gateway URL, so the same
+code judges a local cluster, which it breaks itself, and one on other machines.
+
+- **A tag in every input** lets the gateway count each statement's requests and time its last one.
+- **A predicate with a known result.** The LIMIT promise leaves out rejected rows, but the gateway cannot know which
+  answers the query rejects. So the query compares the answer with a bound that depends on the id, and the rows that
+  must fail carry a second tag.
+- **The gateway enforces a lowered quota,** from 1 s after `ALTER GATEWAY` returns. Resetting its counts would have lost
+  the tags and the window across the reset.
+- **Sessions stay open** after a cancel. Closing them is a cancel too, and would hide one that failed.
+- **All writes go to one ledger** of two tables, so every read checks every write, jobs included.
+- **Errors are allowed during faults, and not afterwards.** A cluster that failed everything would otherwise pass.
+
+## What it found
+
+| where | what happened | cause | fixed in |
+|---|---|---|---|
+| Machines | Two INSERTs ignored a CancelRequest, ran for nine minutes, made 385,000 calls or more each, and committed | The cancel came while the statement waited for the store, before it counted as running | 82eb8c3 |
+| Machines | Clocks ran 10 minutes ahead for 14 s. Then 585 writes failed with XX000 | Iceberg refuses a snapshot over a minute older than the last | 7fd211e |
+| Machines | A worker cut off from the store alone stalled reads and LIMIT queries for the whole 25 s | Only the S3 client's timeouts bounded it. After the fix a 70 s cut held nothing up for over 9 s | b7cfceb |
+| Local | `LIMIT 138` on 2 workers got 236 answers, with every node paused for 6.6 s | Two candidates, and both were fixed: unread replies were dropped with the lease, and a replay could take other rows | a52da8b, 63b3a14 |
+| Local | Two 429s halved the rate for 14 s | The back-off took its measure from a second in which shares were moving | b3ebf17 |
+
+The three from separate machines need a store that hangs or a clock that steps, which signals on one machine do not
+give. No run showed a wrong answer, a torn or lost write, or a job that committed twice.
+
+## Wrong guesses
+
+**522 requests in a second of 520.** The first run of the short test failed so, within a second of a frozen worker's
+waking. It looked like a late write that outgrew the slack. The same seed with 14 pauses then gave 518 at a gateway
+with exact kernel stamps, and four refusals at the fake model. The fake model took its stamps from `TCP_INFO`, which
+counts 4 ms ticks: against `SO_TIMESTAMPNS` they were off by -3.9 to +3.4 ms, and the permits kept 2 ms in hand.
+Allowing a few requests over would have hidden a real overshoot of that size, so the instrument was fixed instead
+(04f7c21): 400 stamps then lay in a band of 0.13 ms. The permits' guard went to 4 ms too, since a real gateway may be as
+coarse.
+
+**192 answers for `LIMIT 96`.** Replies were being dropped on their way back, so the gateway counted as answered four
+requests that the worker saw fail and sent again. The promise allows that. The rule stays, since the gateway cannot tell
+the two apart, and the manual says how to read such a report.
+
+**Every node died after a pause.** The shell that had started the check exited while the nodes were stopped, which is
+when the kernel hangs up on an orphaned process group. Started with `setsid`, the same seed passed.
+
+## What it cannot see
+
+- It counts a statement's requests and times the last, but does not see each one. So it checks neither even spacing nor
+  that open requests are aborted within 2 s.
+- It sets only a per-second quota. Per-minute and token limits under faults are left to the simulation.
+- A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
+- The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
+  record.
