@@ -31,6 +31,9 @@ SELECT 'infinity'::date
 SELECT count(*) FROM pg_stat_activity
 SELECT count(*) FROM information_schema.triggers
 SELECT string_agg(name::bytea, ',') FROM agents
+SET work_mem = '64MB'
+SET enable_seqscan = on
+ALTER ROLE reference RESET ALL
 SELECT current_time
 SELECT ARRAY[team, 'x'] FROM agents
 SELECT array_agg(coalesce(team, 'x')) FROM agents

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that SET and SHOW know. A setting without a parser cannot be changed. */
@@ -72,6 +73,11 @@ public enum Setting {
           IS_SUPERUSER,
           SESSION_AUTHORIZATION);
 
+  /** PostgreSQL's better-known knobs, which are missing here and not misspelled. */
+  private static final Pattern POSTGRES_TUNING =
+      Pattern.compile(
+          "(?i)(maintenance_)?work_mem|enable_\\w+|max_parallel_\\w+|\\w+_page_cost|synchronous_commit");
+
   private final String sqlName;
   private final String defaultValue;
   private final @Nullable UnaryOperator<String> parser;
@@ -92,9 +98,11 @@ public enum Setting {
     return find(name)
         .orElseThrow(
             () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "unrecognized configuration parameter \"" + name + "\""));
+                POSTGRES_TUNING.matcher(name).matches()
+                    ? SqlException.unsupported("the setting " + name)
+                    : new SqlException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "unrecognized configuration parameter \"" + name + "\""));
   }
 
   public String sqlName() {

@@ -31,7 +31,6 @@ final class Unsupported {
           "btrim(bytea, bytea) bytea",
           "ltrim(bytea, bytea) bytea",
           "rtrim(bytea, bytea) bytea",
-          "string_agg(bytea, bytea) bytea",
           "~~(bytea, bytea) bool",
           "!~~(bytea, bytea) bool",
           "substring(text, text, text) text",

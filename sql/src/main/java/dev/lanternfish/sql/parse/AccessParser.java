@@ -57,6 +57,9 @@ final class AccessParser {
           name, OptionParser.settingName(tokens), OptionParser.settingValue(tokens));
     }
     if (tokens.accept("reset")) {
+      if (tokens.at("all")) {
+        throw SqlException.unsupported("RESET ALL for a role");
+      }
       return new AccessStatement.AlterRoleSetting(name, OptionParser.settingName(tokens), null);
     }
     return new AccessStatement.AlterRole(name, attributes());
