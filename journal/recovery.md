@@ -30,7 +30,8 @@ is bounded, so pieces stay.
 
 My guess was that the redone rows would be the cost. They hardly show. Most of it is quota: a dead owner's permits are
 out for about 6 s, because its last requests may still arrive. The rest was the window's reaction to a burst of stored
-answers, told in [call-operator.md](call-operator.md).
+answers, told in [call-operator.md](call-operator.md). With that fixed, and a faster takeover of the job from a killed
+coordinator, two bad nights on a quiet machine took 1.06 times a calm run (a97a437).
 
 ## Smaller findings
 
