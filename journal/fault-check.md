@@ -26,14 +26,18 @@ code judges a local cluster, which it breaks itself, and one on other machines.
 
 | where | what happened | cause | fixed in |
 |---|---|---|---|
-| Machines | Two INSERTs ignored a CancelRequest, ran for nine minutes, made 385,000 calls or more each, and committed | The cancel came while the statement waited for the store, before it counted as running | 82eb8c3 |
+| Machines | Two INSERTs ignored a CancelRequest, ran for nine minutes, and committed 400,000 answers each | The cancel came while the statement waited for the store, before it counted as running | 82eb8c3 |
 | Machines | Clocks ran 10 minutes ahead for 14 s. Then 585 writes failed with XX000 | Iceberg refuses a snapshot over a minute older than the last | 7fd211e |
 | Machines | A worker cut off from the store alone stalled reads and LIMIT queries for the whole 25 s | Only the S3 client's timeouts bounded it. After the fix a 70 s cut held nothing up for over 9 s | b7cfceb |
-| Local | `LIMIT 138` on 2 workers got 236 answers, with every node paused for 6.6 s | Two candidates, and both were fixed: unread replies were dropped with the lease, and a replay could take other rows | a52da8b, 63b3a14 |
+| Local | `LIMIT 138` on 2 workers got 236 answers, with every node paused for 6.6 s | Not established. Two candidates were removed: unread replies were dropped with the lease, and a replay could take other rows. A replay of a model predicate still can | a52da8b, 63b3a14 |
 | Local | Two 429s halved the rate for 14 s | The back-off took its measure from a second in which shares were moving | b3ebf17 |
 
 The three from separate machines need a store that hangs or a clock that steps, which signals on one machine do not
 give. No run showed a wrong answer, a torn or lost write, or a job that committed twice.
+
+There were five runs on separate machines, of 320 to 420 s of faults each. The first two failed as above. The last three
+passed, and the fourth met both the clock steps and a CancelRequest during a store outage again. The LIMIT overshoot did
+not return in a run with 20 kills and pauses of workers or of everything, but it was rare before the fixes too.
 
 ## Wrong guesses
 
