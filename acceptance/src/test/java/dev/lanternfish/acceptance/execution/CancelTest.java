@@ -106,12 +106,13 @@ class CancelTest {
 
   @Test
   void anErrorInTheQuery() throws Exception {
- // Each file has rows near its start that divide by zero, since any file may be read first.
+    // Each file has rows near its start that divide by zero, since any file may be read first.
     assertFailsWith(
         "22012",
         Rig.inBackground(
             () ->
-                sql.rows("SELECT sum(length(ai_summarize(body)) / (id % 50000 / 100 - 3)) FROM tickets")));
+                sql.rows(
+                    "SELECT sum(length(ai_summarize(body)) / (id % 50000 / 100 - 3)) FROM tickets")));
     assertStopped(Instant.now(), PROMISED);
   }
 
