@@ -64,3 +64,14 @@ when the kernel hangs up on an orphaned process group. Started with `setsid`, th
 - A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
 - The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
   record.
+
+## A cancel that overtook its statement
+
+The whole suite, pinned to two cores at 8122620, failed the short check once: an INSERT ran on for 90 s after its
+CancelRequest. It was among the first statements of a coordinator that had just restarted. The client sent it at 45.2 s and
+cancelled it within 2.5 s, but it got its query id only at 49 s. We infer that the cancel found the session idle, and was
+dropped as late. PostgreSQL has the same race, but there a lost cancel costs no money.
+
+Looking for unread bytes would not work through TLS. Instead a cancel that finds its session idle now waits about a second
+for a statement to begin. Drivers wait for the cancel's connection to close before they send another statement, so the
+price is that a cancel which really is late holds its client for that second. A longer overtaking still loses the cancel.

@@ -98,6 +98,17 @@ class EarlyCancelTest {
   }
 
   @Test
+  void beforeTheSessionHasReadItsStatement() {
+    Thread canceller = Thread.ofPlatform().start(this::cancel);
+    while (canceller.isAlive() && canceller.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    duringRead = () -> Uninterruptibles.joinUninterruptibly(canceller);
+    assertThatThrownBy(() -> session.prepare("", INSERT, List.of()))
+        .hasMessageContaining("user request");
+  }
+
+  @Test
   void betweenPreparingAndRunning() {
     session.prepare("", INSERT, List.of());
     cancel();

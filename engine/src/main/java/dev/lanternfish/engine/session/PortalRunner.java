@@ -158,6 +158,10 @@ final class PortalRunner {
     request = null;
   }
 
+  boolean hasRequest() {
+    return request != null;
+  }
+
   void cancel(SqlException reason) {
     CompletableFuture<SqlException> waiting = request;
     if (waiting != null) {

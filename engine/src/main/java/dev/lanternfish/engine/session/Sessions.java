@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.Services;
@@ -17,6 +18,7 @@ import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Session;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,12 @@ import org.slf4j.LoggerFactory;
 public final class Sessions {
   private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** About a second, counted in polls so that it stretches when the node is starved. */
+  private static final int OVERTAKING_POLLS = 50;
+
+  private static final Duration OVERTAKING_POLL = Duration.ofMillis(20);
+
   private static final Method<CancelKey, Boolean> CANCEL =
       new Method<>("sessions.cancel", CancelKey.class, Boolean.class, Coordinators.TIMEOUT);
   private static final Method<Boolean, int[]> LIST =
@@ -102,6 +110,12 @@ public final class Sessions {
     EngineSession session = open.get(key.processId());
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
+    }
+    // On a busy node a cancel can overtake its statement. A client waits for the cancel's
+    // connection
+    // to close before it sends another, so one that begins meanwhile is the one that was meant.
+    for (int i = 0; i < OVERTAKING_POLLS && !session.runner().hasRequest(); i++) {
+      Uninterruptibles.sleepUninterruptibly(OVERTAKING_POLL);
     }
     session.runner().cancel(Activity.cancelledByUser());
     return true;
