@@ -33,6 +33,14 @@ public final class Functions {
     return Builtins.LIBRARY.resolve(name, argumentTypes).signature();
   }
 
+  /** Whether a window function goes by its rows' positions alone, whatever their ties and frame. */
+  public static boolean goesByPosition(String name) {
+    return switch (name) {
+      case "row_number", "ntile", "lag", "lead" -> true;
+      default -> false;
+    };
+  }
+
   public static Optional<FunctionKind> kindOf(String name) {
     return Builtins.LIBRARY.overloads(name).stream().findFirst().map(Overload::kind);
   }

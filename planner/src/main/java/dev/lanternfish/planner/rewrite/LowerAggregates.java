@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -11,7 +12,6 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * arguments, a sorted subquery is read in its order, and an empty grouping set always has its row.
  */
 public final class LowerAggregates {
-  private static final Set<String> READ_IN_ORDER = Set.of("row_number", "lag", "lead", "ntile");
-
   private LowerAggregates() {}
 
   public static Rel apply(Rel rel) {
@@ -67,7 +65,7 @@ public final class LowerAggregates {
   private static Rel lower(Rel.Window window) {
     boolean takesInputOrder =
         window.orderBy().isEmpty()
-            && window.calls().stream().allMatch(call -> READ_IN_ORDER.contains(call.function()));
+            && window.calls().stream().allMatch(call -> Functions.goesByPosition(call.function()));
     List<Rel.WindowValue> calls =
         window.calls().stream()
             .map(

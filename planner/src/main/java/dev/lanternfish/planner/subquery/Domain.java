@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -177,7 +178,7 @@ final class Domain {
    * answers.
    */
   private static boolean countsRows(Rel.WindowValue call) {
-    return Set.of("row_number", "lag", "lead", "ntile").contains(call.function())
+    return Functions.goesByPosition(call.function())
         || (call.frame().unit() == Window.Unit.ROWS
             && !SAME_FOR_TIES.contains(call.function())
             && call.frame().exclusion() == Window.Exclusion.NO_OTHERS);

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -11,15 +12,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The window function calls of one SELECT. */
 final class Windows {
-  private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead");
-
   /** How a call's rows are split and ordered. Calls that agree on it share one sort. */
   record Arrangement(List<Term> partitionBy, List<Ordering> orderBy) {}
 
@@ -30,7 +28,7 @@ final class Windows {
       @Nullable Term filter,
       Rel.Frame frame) {
     boolean dependsOnTies() {
-      return BY_POSITION.contains(function) || frame.unit() == Window.Unit.ROWS;
+      return Functions.goesByPosition(function) || frame.unit() == Window.Unit.ROWS;
     }
   }
 
