@@ -74,6 +74,8 @@ class CopyTest {
         CLEAN.replace("\n", "\r\n"),
         CLEAN.replace("\n", "\r"),
         CLEAN.strip(),
+        CLEAN.replace("\n", ",\n"),
+        CLEAN.replace("\n", ",\n").replaceAll(",(?! )", ";"),
         CLEAN.replace("\n", "\n\n"),
         CLEAN.replaceAll(",(?! )", ";"),
         "sep=;\n" + CLEAN.replaceAll(",(?! )", ";"),
@@ -118,6 +120,8 @@ class CopyTest {
           id,day,body~1,,a~,, | line 3: every field is empty
           id,day,body~1,2024-01-02 | line 2: missing data for column "body"
           id,day,body~1,,a,secret | line 2: extra data after last expected column
+          id,day,body,~1,,a,secret | line 2: extra data after last expected column
+          id, day, body~1, , secret | line 1: a space follows every delimiter
           body,day,id~secret,,1 | line 1: the header has the columns in another order
           Report~a,b,c~1,,secret | line 1: this may be the header or a title
           """)
@@ -149,6 +153,22 @@ class CopyTest {
     assertThat(load(CLEAN + ",,", Map.of("format", "csv", "header", "true", "empty_rows", "skip")))
         .isEqualTo(ROWS);
     assertThat(load(",,", Map.of("format", "csv"))).containsExactly(row(null, null, null));
+  }
+
+  @Test
+  void anOptionSettlesSpacesAfterDelimitersWhereTextWouldKeepThem() {
+    String file = "1, 2024-01-02, open";
+    assertFails(
+        () -> load(file, Map.of("format", "csv")),
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "line 1",
+        "field 3");
+    assertThat(load(file, Map.of("format", "csv", "spaces", "skip")))
+        .containsExactly(row(1L, JANUARY_2, "open"));
+    assertThat(load(file, Map.of("format", "csv", "spaces", "keep")))
+        .containsExactly(row(1L, JANUARY_2, " open"));
+    assertThat(load("1, 2024-01-02,\"open\"", Map.of("format", "csv")))
+        .containsExactly(row(1L, JANUARY_2, "open"));
   }
 
   @Test

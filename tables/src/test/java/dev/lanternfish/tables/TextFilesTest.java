@@ -54,6 +54,7 @@ class TextFilesTest {
         "Tickets,,,,\n\n" + CLEAN.replace("\n", "\n,,,,\n"),
         CLEAN.replace("\n", ",\n"),
         CLEAN.replace("id,day", "ID, Day "),
+        CLEAN.replace(",", ", "),
         CLEAN
             .lines()
             .map(line -> '"' + line.replace(",", "\",\"") + '"')
@@ -91,6 +92,33 @@ class TextFilesTest {
         "text_columns");
     assertThat(warehouse.read(source("csv", "id\n1\nn/a\n3\n", Map.of("text_columns", "id"))))
         .containsExactly(row("1"), row("n/a"), row("3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$12.50", "-€ 3", "12,50 €", "15%", "1,234", "1,234.50", "(1.234,50)"})
+  void aColumnOfFormattedNumbersIsNotQuietlyText(String value) throws IOException {
+    String content = "price\n" + ('"' + value + "\"\n").repeat(2);
+    ScanSource source = source("csv", content, Map.of());
+    assertFails(
+        () -> warehouse.read(source),
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "line 2, column \"price\"",
+        "text_columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.100.200.100", "1.2.3", "12 Main St", "$HOME", "555 123 456"})
+  void otherTextWithDigitsIsText(String value) throws IOException {
+    assertThat(warehouse.read(source("csv", "word\n" + value, Map.of())))
+        .containsExactly(row(value));
+  }
+
+  @Test
+  void aLeadingSpaceIsDataUnlessEveryFieldHasOne() throws IOException {
+    assertThat(warehouse.read(source("csv", "a,b\nx, y\n", Map.of())))
+        .containsExactly(row("x", " y"));
+    assertThat(warehouse.read(source("csv", "a, b\nx, y\n", Map.of("spaces", "keep"))))
+        .containsExactly(row("x", " y"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.copy;
 
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.expr.Category;
 import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** CSV with COPY's rules for NULL and for the end-of-data marker. */
 final class CopyCsv implements Lines {
   static final String END_OF_DATA = "\\.";
+
+  /** The types in which PostgreSQL would store a leading space. */
+  private static final Set<Category> KEEP_SPACES = Set.of(Category.STRING, Category.OTHER);
 
   private final String nullText;
   private final char quote;
@@ -27,7 +31,16 @@ final class CopyCsv implements Lines {
     quote = format.quote();
     forceNull = format.listed("force_null", columns);
     forceNotNull = format.listed("force_not_null", columns);
-    lines = CsvLines.open(input, options, width -> width == columns.size(), this::meaning);
+    int count = columns.size();
+    // A header shows whether each line ends with a delimiter.
+    int spare = format.hasHeader() && count > 1 ? 1 : 0;
+    var expected =
+        new CsvLines.Expected(
+            format.hasHeader(),
+            width -> width == count || width == count + spare,
+            index ->
+                index >= count || !KEEP_SPACES.contains(Category.of(columns.get(index).type())));
+    lines = CsvLines.open(input, options, expected, this::meaning);
   }
 
   private @Nullable String meaning(long line, int index, String text, boolean quoted) {

@@ -73,7 +73,8 @@ public final class CopyFormat {
                       "force_quote",
                       "force_null",
                       "force_not_null",
-                      "empty_rows"),
+                      "empty_rows",
+                      "spaces"),
                   true);
           case "binary" -> throw SqlException.unsupported("COPY's binary format");
           default -> throw TextOptions.invalid("format", "must be text, csv or binary");
@@ -91,9 +92,8 @@ public final class CopyFormat {
       throw TextOptions.invalid(
           "delimiter", "cannot be told from the quote, an escape or the text of NULL");
     }
-    if (!options.text("empty_rows", "keep").matches("skip|keep")) {
-      throw TextOptions.invalid("empty_rows", "must be 'skip' or 'keep'");
-    }
+    options.skips("empty_rows");
+    options.skips("spaces");
     options.charset();
     hasHeader();
   }
@@ -151,7 +151,7 @@ public final class CopyFormat {
           line.number(),
           "every field is empty; say with the option empty_rows 'skip' or 'keep' whether such a row is data");
     }
-    return options.text("empty_rows", "keep").equals("skip");
+    return options.skips("empty_rows");
   }
 
   boolean isCsv() {

@@ -20,11 +20,12 @@ final class CopyHeader {
     }
     List<String> names = columns.stream().map(column -> Line.name(column.name())).toList();
     boolean oneColumn = columns.size() == 1;
-    Line header =
+    Line written =
         sample.stream()
             .filter(line -> oneColumn || !line.isTitle())
             .findFirst()
             .orElse(sample.getFirst());
+    Line header = written.withoutEmptyFieldsAfter(names.size());
     if (!header.names().equals(names)) {
       String expected = String.join(", ", names);
       // psql cuts each line at its first zero byte, so all that is left of UTF-16 is a broken
@@ -46,7 +47,7 @@ final class CopyHeader {
       if (mustMatch) {
         throw Line.malformed(header.number(), "the header does not match the columns " + expected);
       }
-      if (!header.equals(sample.getFirst())) {
+      if (!written.equals(sample.getFirst())) {
         throw Line.malformed(
             1,
             "this may be the header or a title above it, and line "
@@ -56,6 +57,11 @@ final class CopyHeader {
       }
     }
     lines.skipThrough(header.number());
-    return lines;
+    if (header.equals(written)) {
+      return lines;
+    }
+    // The header ends with a delimiter, so the rows may too.
+    return () ->
+        lines.next() instanceof Line line ? line.withoutEmptyFieldsAfter(names.size()) : null;
   }
 }

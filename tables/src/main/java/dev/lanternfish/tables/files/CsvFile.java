@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -28,12 +27,13 @@ final class CsvFile implements TextFile {
     String nullText = options.text("null", "");
     String quote = String.valueOf(options.character("quote", '"'));
     long skip = options.count("skip", 0);
+    boolean hasHeader = options.flag("header", true);
     lines =
         new Lookahead(
             CsvLines.open(
                     input,
                     options,
-                    width -> width > 1,
+                    new CsvLines.Expected(hasHeader, width -> width > 1, _ -> true),
                     (line, index, text, quoted) -> {
                       if (!quoted && text.stripLeading().startsWith(quote)) {
                         throw Line.malformed(
@@ -44,7 +44,7 @@ final class CsvFile implements TextFile {
                 .without(line -> line.number() <= skip || line.filledFields() == 0));
     List<Line> sample = lines.sample();
     Line first = sample.isEmpty() ? new Line(0, List.of()) : sample.getFirst();
-    if (options.flag("header", true)) {
+    if (hasHeader) {
       Line header = sample.stream().filter(line -> !line.isTitle()).findFirst().orElse(first);
       if (!options.has("header")
           && header.names().stream()
@@ -55,7 +55,7 @@ final class CsvFile implements TextFile {
       }
       headerLine = header.number();
       lines.skipThrough(headerLine);
-      name(Lists.reverse(header.names().reversed().stream().dropWhile(String::isEmpty).toList()));
+      name(header.withoutEmptyFieldsAfter(0).names());
     } else {
       headerLine = first.number();
       name(Collections.nCopies(first.fields().size(), ""));
@@ -132,7 +132,7 @@ final class CsvFile implements TextFile {
         throw Line.malformed(
             line.number(), "missing data for column \"" + names.get(fields.size()) + "\"");
       }
-      if (new Line(0, fields.subList(names.size(), fields.size())).filledFields() > 0) {
+      if (line.withoutEmptyFieldsAfter(names.size()).fields().size() > names.size()) {
         throw Line.malformed(
             line.number(),
             "more fields than the "

@@ -58,6 +58,7 @@ public final class TextScanner implements Scanner {
                 "quote",
                 "null",
                 "skip",
+                "spaces",
                 "encoding",
                 "date_order",
                 "text_columns",

@@ -2,47 +2,51 @@ package dev.lanternfish.tables.text;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackReader;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** CSV records, by FastCSV. */
 public final class CsvLines implements Lines {
   static final int MAX_LINE_CHARACTERS = 16 << 20;
   private static final int MAX_FIELDS = 1_600;
-  private static final String DELIMITERS = ",;\t|";
-  private static final int HEAD_CHARACTERS = 64 << 10;
+  private static final CharMatcher SPACE = CharMatcher.is(' ');
 
   /** Decides what a field stands for: its text, or NULL. */
   public interface Meaning {
     @Nullable String of(long line, int index, String text, boolean quoted);
   }
 
+  /**
+   * What a reader knows of a file before it is opened.
+   *
+   * @param widths the numbers of fields that a line may have
+   * @param trimmable the fields that may lose the space after their delimiter with no option given
+   */
+  public record Expected(boolean header, IntPredicate widths, IntPredicate trimmable) {}
+
   private final Handler handler;
   private final Iterator<Line> records;
 
-  private CsvLines(PushbackReader text, String head, char delimiter, char quote, Meaning meaning) {
+  CsvLines(PushbackReader text, CsvHead head, char delimiter, Meaning meaning) {
+    char quote = head.quote();
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
     }
-    GuardedCsv guarded = new GuardedCsv(text, head, quote);
+    GuardedCsv guarded = new GuardedCsv(text, head.text(), quote);
     handler = new Handler(guarded, meaning);
     records =
         CsvReader.builder()
@@ -57,64 +61,36 @@ public final class CsvLines implements Lines {
             .iterator();
   }
 
-  /**
-   * Without a {@code delimiter} option, takes the usual delimiter that gives most of the first
-   * lines one width, and a comma among equals.
-   *
-   * @param widths the widths that a line may have
-   */
+  /** What the options {@code delimiter} and {@code spaces} leave open, the first lines settle. */
   public static Lines open(
-      InputStream input, TextOptions options, IntPredicate widths, Meaning meaning) {
-    char quote = options.character("quote", '"');
-    PushbackReader text = new PushbackReader(options.decode(input), HEAD_CHARACTERS);
-    char delimiter = options.character("delimiter", ',');
-    String head = peek(text);
-    if (!options.has("delimiter")) {
-      long best = 0;
-      for (char candidate : DELIMITERS.replace(String.valueOf(quote), "").toCharArray()) {
-        long fitting = linesOfOneWidth(head, candidate, quote, widths);
-        if (fitting > best) {
-          best = fitting;
-          delimiter = candidate;
-        }
-      }
+      InputStream input, TextOptions options, Expected expected, Meaning meaning) {
+    PushbackReader text = new PushbackReader(options.decode(input), CsvHead.CHARACTERS);
+    CsvHead head = CsvHead.peek(text, options.character("quote", '"'));
+    char delimiter =
+        options.has("delimiter")
+            ? options.character("delimiter", ',')
+            : head.delimiter(expected.widths());
+    if (options.skips("spaces")) {
+      return new CsvLines(text, head, delimiter, trimming(meaning, _ -> true));
     }
-    return new CsvLines(text, head, delimiter, quote, meaning);
+    boolean padded = !options.has("spaces") && head.isPadded(delimiter, expected.header());
+    return new CsvLines(
+        text, head, delimiter, padded ? trimming(meaning, expected.trimmable()) : meaning);
   }
 
-  private static String peek(PushbackReader text) {
-    try {
-      char[] head = new char[HEAD_CHARACTERS];
-      int length = IOUtils.read(text, head);
-      text.unread(head, 0, length);
-      return new String(head, 0, length);
-    } catch (IOException e) {
-      throw TextOptions.unreadable(e);
-    }
-  }
-
-  private static long linesOfOneWidth(
-      String head, char delimiter, char quote, IntPredicate widths) {
-    Multiset<Integer> seen = HashMultiset.create();
-    try {
-      Lines lines =
-          new CsvLines(
-                  new PushbackReader(new StringReader(head)),
-                  head,
-                  delimiter,
-                  quote,
-                  (_, _, text, _) -> text)
-              .without(Line::isBlank);
-      for (Line line = lines.next(); line != null; line = lines.next()) {
-        seen.add(line.fields().size());
+  private static Meaning trimming(Meaning meaning, IntPredicate trimmable) {
+    return (line, index, text, quoted) -> {
+      if (quoted || index == 0 || !text.startsWith(" ")) {
+        return meaning.of(line, index, text, quoted);
       }
-    } catch (SqlException e) {
-      // The head is cut off, or this delimiter is wrong. The lines before that still count.
-    }
-    int most =
-        seen.elementSet().stream().filter(widths::test).mapToInt(seen::count).max().orElse(0);
-    // A comma is taken on any evidence, and another character only if it parts most lines.
-    return delimiter == ',' || 2 * most >= seen.size() ? most : 0;
+      if (!trimmable.test(index)) {
+        throw Line.malformed(
+            line,
+            "a space follows every delimiter; say with the option spaces 'skip' or 'keep' whether it is part of field "
+                + (index + 1));
+      }
+      return meaning.of(line, index, SPACE.trimLeadingFrom(text), false);
+    };
   }
 
   @Override

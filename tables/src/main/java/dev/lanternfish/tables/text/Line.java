@@ -27,6 +27,15 @@ public record Line(long number, List<@Nullable String> fields) {
     return fields.stream().filter(Line::isFilled).count();
   }
 
+  /** Without the empty fields at its end, other than the first so many. */
+  public Line withoutEmptyFieldsAfter(int kept) {
+    int end = fields.size();
+    while (end > kept && !isFilled(fields.get(end - 1))) {
+      end--;
+    }
+    return new Line(number, fields.subList(0, end));
+  }
+
   /** The fields as a header's column names. */
   public List<String> names() {
     return fields.stream().map(field -> field == null ? "" : name(field)).toList();

@@ -54,6 +54,15 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
     return (Boolean) parse(name, SqlType.BOOLEAN, otherwise);
   }
 
+  /** An option that is {@code skip}, or by default {@code keep}. */
+  public boolean skips(String name) {
+    return switch (text(name, "keep")) {
+      case "skip" -> true;
+      case "keep" -> false;
+      default -> throw invalid(name, "must be 'skip' or 'keep'");
+    };
+  }
+
   public long count(String name, long otherwise) {
     long count = (Long) parse(name, SqlType.BIGINT, otherwise);
     if (count < 0) {

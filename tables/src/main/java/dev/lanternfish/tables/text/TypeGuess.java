@@ -22,6 +22,17 @@ public final class TypeGuess {
   private static final Pattern NUMBER =
       Pattern.compile("-?(?:0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
+  /** A number as a spreadsheet shows it: with a currency, a percent sign or grouped thousands. */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile(
+          """
+          \\h*[-+(−]?(?:
+            \\p{Sc}\\h?[-−]?\\d[\\d.,]*
+            | \\d[\\d.,\\h]*[\\p{Sc}%]
+            | [1-9]\\d{0,2}(?:(?:,\\d{3}){1,6}(?:\\.\\d+)? | (?:[.\\h]\\d{3}){1,6},\\d+)
+          )\\)?\\h*""",
+          Pattern.COMMENTS);
+
   private static final Pattern MAY_BE_DATE =
       Pattern.compile("(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}");
   private static final Pattern ZONE =
@@ -44,7 +55,7 @@ public final class TypeGuess {
     if (field == null || field.isEmpty()) {
       return;
     }
-    SqlType seen = ofField(field);
+    SqlType seen = FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field);
     leadOverText += seen.equals(SqlType.TEXT) ? -1 : 1;
     if (!seen.equals(SqlType.TEXT) || CODE.matcher(field).matches()) {
       add(seen, SqlType.TEXT);
