@@ -2,6 +2,7 @@ package dev.lanternfish.fakemodel;
 
 import dev.lanternfish.fakemodel.Traffic.Outcome;
 import java.time.Duration;
+import java.util.List;
 
 /** Records arrivals and their outcomes, and decides which are within the quota. */
 final class Ledger {
@@ -22,15 +23,13 @@ final class Ledger {
         (tag, rows) -> stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows, time));
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
     asked.addAll(question);
-    int second = (int) (time - stats.firstArrival);
-    while (stats.arrivalsPerSecond.size() <= second) {
-      stats.arrivalsPerSecond.add(0L);
-    }
-    stats.arrivalsPerSecond.set(second, stats.arrivalsPerSecond.get(second) + 1);
-
     int tokens = Math.clamp(question.inputTokens + question.outputCap, 0, 10_000_000);
     boolean within = (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, behavior);
     arrived.add(nanos, tokens);
+    question.arrivedAt = time;
+    add(stats.arrivalsPerSecond, secondOf(time), 1);
+    add(stats.tokensPerSecond, secondOf(time), tokens);
+    add(stats.refusedPerSecond, secondOf(time), within ? 0 : 1);
     if (within) {
       admitted.add(nanos, tokens);
     }
@@ -67,13 +66,34 @@ final class Ledger {
     stats.maxWindow = arrived.second.most();
     stats.maxMinute = arrived.minute.most();
     stats.maxMinuteTokens = arrived.minuteTokens.most();
-    stats.now = originSeconds + (System.nanoTime() - originNanos) / 1e9;
+    stats.now = now();
     return Reply.json(stats);
   }
 
   private void end(Question question, Outcome outcome) {
     stats.end(question.rows.size(), outcome);
     question.tags.forEach((tag, rows) -> stats.tag(tag).end(rows, outcome));
+    double now = now();
+    for (int second = secondOf(question.arrivedAt); second <= secondOf(now); second++) {
+      double start = stats.firstArrival + second;
+      double open = Math.min(now, start + 1) - Math.max(question.arrivedAt, start);
+      add(stats.openMicrosPerSecond, second, Math.round(open * 1e6));
+    }
+  }
+
+  private double now() {
+    return originSeconds + (System.nanoTime() - originNanos) / 1e9;
+  }
+
+  private int secondOf(double time) {
+    return (int) (time - stats.firstArrival);
+  }
+
+  private static void add(List<Long> perSecond, int second, long amount) {
+    while (perSecond.size() <= second) {
+      perSecond.add(0L);
+    }
+    perSecond.set(second, perSecond.get(second) + amount);
   }
 
   private static final class Windows {

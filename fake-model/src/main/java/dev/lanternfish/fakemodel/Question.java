@@ -26,6 +26,9 @@ final class Question {
   long outputTokens;
   long outputCap;
 
+  /** In Unix seconds. */
+  double arrivedAt;
+
   static int bytes(String text) {
     return text.getBytes(StandardCharsets.UTF_8).length;
   }

@@ -31,6 +31,14 @@ public final class Stats extends Traffic {
   /** Whole seconds from the first arrival. */
   public List<Long> arrivalsPerSecond = new ArrayList<>();
 
+  public List<Long> refusedPerSecond = new ArrayList<>();
+
+  /** Prompt tokens plus output caps. */
+  public List<Long> tokensPerSecond = new ArrayList<>();
+
+  /** The microseconds that requests were open in each second, added when they end. */
+  public List<Long> openMicrosPerSecond = new ArrayList<>();
+
   public long arrivalsHttp2;
   public double now;
 

@@ -47,6 +47,19 @@ class FakeModelTest {
     Stats stats = model.client().stats();
     assertThat(List.of(stats.refused429, stats.maxMinute, stats.distinctInputs))
         .containsExactly(1L, 3L, 2L);
+    assertThat(total(stats.refusedPerSecond)).isEqualTo(1);
+    assertThat(total(stats.tokensPerSecond)).isEqualTo(3);
+  }
+
+  @Test
+  void spreadsARequestsOpenTimeOverItsSeconds() {
+    model.client().configure(Map.of("median", "1200ms", "sigma", 0));
+
+    chat("a").join();
+
+    List<Long> open = model.client().stats().openMicrosPerSecond;
+    assertThat(open.getFirst()).isEqualTo(1_000_000);
+    assertThat(total(open)).isGreaterThan(1_190_000);
   }
 
   @Test
@@ -67,6 +80,10 @@ class FakeModelTest {
             () -> model.client().configure(Map.of("fail_with", "forbidden", "share_500", 2)))
         .hasMessageContaining("share_500");
     assertThat(chat("a").join().statusCode()).isEqualTo(200);
+  }
+
+  private static long total(List<Long> perSecond) {
+    return perSecond.stream().mapToLong(Long::longValue).sum();
   }
 
   private CompletableFuture<HttpResponse<byte[]>> chat(String text) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.DoubleSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +28,11 @@ public final class JobBench implements Callable<Integer> {
       names = "--bad-night",
       description = "Kill a worker every 30 s and a coordinator once, and fail 1%% of requests.")
   boolean badNight;
+
+  @Option(
+      names = "--real-limit",
+      description = "From 20 to 80 s, the gateway admits only this many requests a second.")
+  long realLimit;
 
   @Option(
       names = "--again",
@@ -73,7 +79,8 @@ public final class JobBench implements Callable<Integer> {
     Duration cpuBefore = rig.cpu();
     double started = rig.gateway.stats().now;
     Duration elapsed;
-    try (BadNight _ = badNight ? new BadNight(rig.cluster()) : null) {
+    try (BadNight _ = badNight ? new BadNight(rig.cluster()) : null;
+        Squeeze _ = realLimit > 0 ? new Squeeze(rig.gateway, realLimit, options.quota) : null) {
       elapsed = submit || badNight ? rig.runJob(table) : rig.runStatement(table);
     }
     Duration cpu = rig.cpu().minus(cpuBefore);
@@ -99,9 +106,23 @@ public final class JobBench implements Callable<Integer> {
           stats.abandoned,
           stats.failed);
     }
-    if (options.tokensPerMinute > 0) {
-      System.out.printf(
-          "busiest minute  %,d of %,d tokens%n", stats.maxMinuteTokens, options.tokensPerMinute);
+    printUse(
+        "tokens a minute",
+        options.tokensPerMinute,
+        stats.maxMinuteTokens,
+        () -> 60 * report.steadyMean(stats.tokensPerSecond));
+    printUse(
+        "each minute",
+        options.requestsPerMinute,
+        stats.maxMinute,
+        () -> 60 * report.steadyMean(stats.arrivalsPerSecond));
+    printUse(
+        "in flight",
+        options.maxInFlight,
+        stats.peakInFlight,
+        () -> report.steadyMean(stats.openMicrosPerSecond) / 1e6);
+    if (realLimit > 0) {
+      System.out.print(Squeeze.report(stats, realLimit, options.quota));
     }
     if (!badNight && options.connect == null) {
       System.out.printf("cluster CPU     %.1f s%n", cpu.toMillis() / 1e3);
@@ -109,5 +130,13 @@ public final class JobBench implements Callable<Integer> {
     System.out.printf(
         "physical limit  %.1f s; took %.2f s%n",
         (double) needed / options.packRows / options.quota, report.seconds());
+  }
+
+  private static void printUse(String name, long limit, long most, DoubleSupplier steady) {
+    if (limit > 0) {
+      System.out.printf(
+          "%-15s %.1f%% used in steady state; at most %,d of %,d%n",
+          name, 100 * steady.getAsDouble() / limit, most, limit);
+    }
   }
 }

@@ -77,6 +77,13 @@ final class Rig implements AutoCloseable {
       gateway.configure(Map.of("tokens_per_minute", options.tokensPerMinute));
       limits += ", tokens_per_minute = " + options.tokensPerMinute;
     }
+    if (options.requestsPerMinute > 0) {
+      gateway.configure(Map.of("requests_per_minute", options.requestsPerMinute));
+      limits += ", requests_per_minute = " + options.requestsPerMinute;
+    }
+    if (options.maxInFlight > 0) {
+      limits += ", max_in_flight = " + options.maxInFlight;
+    }
     try (Sql sql = connect()) {
       OvernightJob.defineModel(sql, gateway.url(), limits, options.packRows);
       if (tickets.placement() == Tickets.Placement.ONE_HOT_FILE) {

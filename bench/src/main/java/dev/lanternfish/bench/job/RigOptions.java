@@ -50,6 +50,12 @@ public final class RigOptions {
   @Option(names = "--tokens-per-minute", description = "A token limit as well.")
   long tokensPerMinute;
 
+  @Option(names = "--requests-per-minute", description = "A limit for each minute as well.")
+  long requestsPerMinute;
+
+  @Option(names = "--max-in-flight", description = "A limit on open requests as well.")
+  long maxInFlight;
+
   @Option(names = "--http", description = "1.1 or 2.")
   String http = "2";
 

@@ -23,12 +23,17 @@ public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration 
 
   /** The share of the quota that was used between the job's start and its end. */
   public double steadyUse() {
-    List<Long> all = gateway.arrivalsPerSecond;
+    return steadyMean(gateway.arrivalsPerSecond) / quota;
+  }
+
+  /** The mean of one of the gateway's counts by second, while the job had calls to send. */
+  public double steadyMean(List<Long> perSecond) {
+    int seconds = gateway.arrivalsPerSecond.size();
     List<Long> steady =
-        all.size() > RAMP_SECONDS + WIND_DOWN_SECONDS
-            ? all.subList(RAMP_SECONDS, all.size() - WIND_DOWN_SECONDS)
-            : all;
-    return steady.stream().mapToLong(Long::longValue).average().orElse(0) / quota;
+        seconds > RAMP_SECONDS + WIND_DOWN_SECONDS
+            ? perSecond.subList(RAMP_SECONDS, seconds - WIND_DOWN_SECONDS)
+            : perSecond;
+    return steady.stream().mapToLong(Long::longValue).average().orElse(0);
   }
 
   public String format(double cost) {
