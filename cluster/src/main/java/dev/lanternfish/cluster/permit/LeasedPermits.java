@@ -24,10 +24,13 @@ public final class LeasedPermits implements Permits {
   private static final long LONGEST_WAIT = 20 * MILLISECOND;
 
   /** A late timer or a short collection is made good; a longer stall is not. */
-  private static final long REQUEST_CATCH_UP = 40 * MILLISECOND;
+  private static final long CATCH_UP = 40 * MILLISECOND;
 
-  /** Lets small requests keep their pace next to a large one. */
-  private static final long TOKEN_CATCH_UP = SECOND;
+  /**
+   * Lets small requests keep their pace when a large one has filled the window. At any other time
+   * such a burst would only leave a gap a minute later.
+   */
+  private static final long CATCH_UP_WHEN_FULL = SECOND;
 
   /** The weight of the newest request in the running share of refusals. */
   private static final double NEWEST = 1.0 / 8;
@@ -39,14 +42,15 @@ public final class LeasedPermits implements Permits {
 
   private final LongSupplier clock;
   private final Meter[] meters = Limit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
-  private final Pacer requestPace = new Pacer(REQUEST_CATCH_UP);
-  private final Pacer tokenPace = new Pacer(TOKEN_CATCH_UP);
+  private final Pacer requestPace = new Pacer();
+  private final Pacer tokenPace = new Pacer();
   private final Deliveries deliveries = new Deliveries();
   private Allowance allowance = Allowance.NONE;
   private long ledger;
   private long refused;
   private double refusedShare;
   private long waitingTokens;
+  private long fullAt = NEVER;
   private long leaseEnd = NEVER;
   private volatile boolean reachable = true;
 
@@ -96,13 +100,16 @@ public final class LeasedPermits implements Permits {
     long now = clock.getAsLong();
     if (readyAt(tokens, now) > now) {
       waitingTokens = Math.max(waitingTokens, tokens);
+      if (tokens > room(Limit.TOKENS_PER_MINUTE, now)) {
+        fullAt = now;
+      }
       return null;
     }
     for (Limit limit : Limit.ALL) {
       meter(limit).spend(limit.weight(tokens));
     }
-    requestPace.spend(1, now);
-    tokenPace.spend(tokens, now);
+    requestPace.spend(1, CATCH_UP, now);
+    tokenPace.spend(tokens, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
     return new Taken(tokens, ledger, leaseEnd);
@@ -133,13 +140,17 @@ public final class LeasedPermits implements Permits {
     for (Limit limit : Limit.ALL) {
       Meter meter = meter(limit);
       long weight = limit.weight(tokens);
-      if (weight > allowance.granted().get(limit) - meter.inUse(now)) {
+      if (weight > room(limit, now)) {
         readyAt = Math.max(readyAt, Math.max(now + 1, meter.nextReturn(now)));
       } else if (weight > allowance.reach().get(limit) - meter.spent()) {
         readyAt = Math.max(readyAt, now + LONGEST_WAIT);
       }
     }
     return readyAt;
+  }
+
+  private long room(Limit limit, long now) {
+    return allowance.granted().get(limit) - meter(limit).inUse(now);
   }
 
   private Meter meter(Limit limit) {

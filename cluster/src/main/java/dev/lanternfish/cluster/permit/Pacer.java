@@ -8,13 +8,8 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
  * of any weight gets its turn. A sender that was held up may make good a bounded stretch at once.
  */
 final class Pacer {
-  private final long catchUpNanos;
   private double nanosPerUnit;
   private long readyAt = NEVER;
-
-  Pacer(long catchUpNanos) {
-    this.catchUpNanos = catchUpNanos;
-  }
 
   /** What is still owed is paid at the new rate. A rate of zero changes nothing. */
   void setRate(double unitsPerSecond, long now) {
@@ -33,7 +28,7 @@ final class Pacer {
   }
 
   /** A heavy request may have waited long for room in the window, which counts toward its cost. */
-  void spend(long units, long now) {
+  void spend(long units, long catchUpNanos, long now) {
     long cost = (long) (units * nanosPerUnit);
     long credit = catchUpNanos + (long) (Math.max(0, units - 1) * nanosPerUnit);
     readyAt = Math.max(readyAt, now - credit) + cost;

@@ -10,6 +10,7 @@ import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -70,6 +71,24 @@ class RateTest {
     double use = run(120).stream().mapToLong(Arrival::tokens).sum() / 2.0 / perMinute;
     report("%d tokens a minute: %.2f%% used", perMinute, 100 * use);
     assertThat(use).isGreaterThan(0.97);
+  }
+
+  /** A burst at the start would leave a gap as long a minute later, and in each minute after. */
+  @Test
+  void aTokenLimitIsSpreadEvenlyOverTheMinute() {
+    startIdle(new Quota(FULL, NONE, 16_000_000, NONE), 4);
+    run(5);
+    beginSending(() -> world.time.between(50, 500));
+    var seconds = new LongSummaryStatistics();
+    for (int second = 0; second < 130; second++) {
+      seconds.accept(run(1).stream().mapToLong(Arrival::tokens).sum());
+    }
+    double even = 16_000_000 / 60.0;
+    report(
+        "a second's tokens: %.0f%% to %.0f%% of an even share",
+        100 * seconds.getMin() / even, 100 * seconds.getMax() / even);
+    assertThat(seconds.getMin() / even).isGreaterThan(0.75);
+    assertThat(seconds.getMax() / even).isLessThan(1.25);
   }
 
   @Test
