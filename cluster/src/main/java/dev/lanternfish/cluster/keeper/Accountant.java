@@ -143,10 +143,14 @@ final class Accountant {
   /** The account for the ledger of that number. */
   Account plan(Quota quota, Set<Peer> members, long number, long now) {
     List<Share> before = new ArrayList<>();
+    LateWrites lateWrites = new LateWrites(quota, members);
     for (Share share : shares.values()) {
       Holding holding = holding(share.holder());
       boolean isMember = members.contains(share.holder());
-      Amounts held = Amounts.of(limit -> holding.mostInUse(limit, share, isMember, now));
+      Amounts kept = holding.mayWriteLate(share, now) ? lateWrites.keepFor(share) : Amounts.ZERO;
+      Amounts held =
+          Amounts.of(
+              limit -> Math.max(kept.get(limit), holding.mostInUse(limit, share, isMember, now)));
       int shards = dealt.getOrDefault(share.holder(), 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
         before.add(new Share(share.holder(), shards, share.granted(), held, share.loweredIn()));

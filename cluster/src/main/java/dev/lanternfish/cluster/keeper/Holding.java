@@ -2,6 +2,7 @@ package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
 import static dev.lanternfish.cluster.protocol.Timing.LAST_ARRIVAL;
+import static dev.lanternfish.cluster.protocol.Timing.LONGEST_FREEZE;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -121,6 +122,12 @@ final class Holding {
       most = Math.min(most, spent - cooled);
     }
     return most;
+  }
+
+  /** Whether the holder may be frozen with permits in hand. One that gave them up is not. */
+  boolean mayWriteLate(Share share, long now) {
+    boolean gaveUp = share.granted().isZero() && settled >= share.loweredIn();
+    return !gaveUp && now < lastArrival() + LONGEST_FREEZE;
   }
 
   /** Whether the holder has its grant, and no request that an older ledger allowed can arrive. */

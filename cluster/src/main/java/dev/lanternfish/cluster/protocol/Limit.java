@@ -30,6 +30,9 @@ public enum Limit {
 
   private static final int LARGEST_WRITE = 8;
 
+  /** The keeper cannot know how many tokens a write holds, so it allows for this many. */
+  private static final long TOKENS_IN_A_WRITE = 32_000;
+
   private final long window;
   private final ToLongFunction<Quota> configured;
 
@@ -63,7 +66,19 @@ public enum Limit {
     return amount == Quota.NONE || amount >= UNLIMITED ? UNLIMITED : amount - slack(amount);
   }
 
-  /** The most requests in one write. If its owner freezes just before it, the slack covers them. */
+  /** What is kept for one lost owner, which may have frozen between its last check and a write. */
+  public long keptForOneLost(Quota quota) {
+    return this == TOKENS_PER_MINUTE
+        ? Math.min(TOKENS_IN_A_WRITE, dealt(quota) / 50)
+        : mostPerWrite(quota);
+  }
+
+  /** The most that is kept for all lost owners together. */
+  public long keptForAllLost(Quota quota) {
+    return window == 0 || dealt(quota) == UNLIMITED ? 0 : configured.applyAsLong(quota) / 10;
+  }
+
+  /** The most requests in one write. */
   public static int mostPerWrite(Quota quota) {
     long most = LARGEST_WRITE;
     for (Limit limit : List.of(REQUESTS_PER_SECOND, REQUESTS_PER_MINUTE)) {
@@ -74,7 +89,7 @@ public enum Limit {
     return (int) Math.max(1, most);
   }
 
-  /** Kept back for what a frozen owner writes after its lease. A quota under 50 can spare none. */
+  /** One write, for a frozen owner that has been given up. A quota under 50 can spare none. */
   private long slack(long amount) {
     if (window == 0 || amount < 50) {
       return 0;

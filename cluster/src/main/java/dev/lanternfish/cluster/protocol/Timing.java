@@ -39,6 +39,9 @@ public final class Timing {
   /** How long after a lease's end its requests can still arrive, with room for timers and drift. */
   public static final long LAST_ARRIVAL = Permits.DELIVERY_TIMEOUT.toNanos() + 100 * MILLISECOND;
 
+  /** How long one write's permits are kept for a lost owner, which may only be frozen. */
+  public static final long LONGEST_FREEZE = 600 * SECOND;
+
   /** A statement's lease, from when the holder asked. */
   public static final long STATEMENT_LEASE = 1500 * MILLISECOND;
 

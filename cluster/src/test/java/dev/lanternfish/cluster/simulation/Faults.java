@@ -19,6 +19,7 @@ final class Faults {
     KILL_ALL,
     STOP,
     PAUSE,
+    FREEZE_AT_WRITE,
     ISOLATE,
     SPLIT,
     ONE_WAY_CUT,
@@ -74,6 +75,10 @@ final class Faults {
       case KILL_ALL -> world.machines.forEach(machine -> kill(machine, time.between(0, lasts)));
       case STOP -> stop(victim, lasts);
       case PAUSE -> victim.node().pause(lasts);
+      case FREEZE_AT_WRITE ->
+          world.machines.stream()
+              .filter(_ -> time.chance(0.7))
+              .forEach(machine -> machine.freezesAtWriteUntil = until);
       case ISOLATE -> {
         separate(List.of(victim), lasts);
         victim.toGateway.cutUntil(time.chance(0.5) ? until : 0);

@@ -14,6 +14,9 @@ final class Machine {
   /** Until then its worker has nothing to send. */
   long idleUntil;
 
+  /** Its worker's next write before then waits until then, with the lease already checked. */
+  long freezesAtWriteUntil;
+
   private final World world;
   private Node node;
   private int lives;

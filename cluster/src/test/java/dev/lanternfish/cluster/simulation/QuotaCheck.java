@@ -1,6 +1,8 @@
 package dev.lanternfish.cluster.simulation;
 
+import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.keeper.Quotas;
+import dev.lanternfish.cluster.protocol.Limit;
 import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
@@ -48,14 +50,34 @@ final class QuotaCheck {
     }
   }
 
-  /** Requests written late are left out: the quota holds back a slack for them. */
+  /**
+   * Requests that a frozen owner wrote late count wherever docs/quota.md promises to cover them.
+   */
   void checkEveryWindow() {
-    List<Arrival> arrivals =
-        world.gateway.arrivals.stream().filter(arrival -> !arrival.late()).toList();
-    checkWindows(arrivals, "requests a second", 1, Quota::requestsPerSecond, _ -> 1);
-    checkWindows(arrivals, "requests a minute", 60, Quota::requestsPerMinute, _ -> 1);
-    checkWindows(arrivals, "tokens a minute", 60, Quota::tokensPerMinute, Arrival::tokens);
-    checkInFlight(arrivals);
+    checkRequests("requests a second", 1, Quota::requestsPerSecond);
+    checkRequests("requests a minute", 60, Quota::requestsPerMinute);
+    List<Arrival> onTime = world.gateway.arrivals.stream().filter(each -> !each.late()).toList();
+    checkWindows(onTime, "tokens a minute", 60, Quota::tokensPerMinute, Arrival::tokens);
+    checkInFlight(onTime);
+  }
+
+  private void checkRequests(String unit, long seconds, ToLongFunction<Quota> limit) {
+    long workers = world.withRole(Role.WORKER).size();
+    long tooSmallFrom =
+        settings.stream()
+            .filter(
+                setting ->
+                    limit.applyAsLong(setting.quota) / 10
+                        < workers * Limit.mostPerWrite(setting.quota))
+            .mapToLong(setting -> setting.committedAt)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    checkWindows(
+        world.gateway.arrivals,
+        unit,
+        seconds,
+        limit,
+        arrival -> arrival.late() && arrival.at() >= tooSmallFrom ? 0 : 1);
   }
 
   private void checkWindows(

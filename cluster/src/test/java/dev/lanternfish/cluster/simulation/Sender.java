@@ -6,11 +6,15 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.Permits.Permit;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** A worker that always has more to send, and the kernel under it. */
 final class Sender {
   private static final long DELIVERY_TIMEOUT = Permits.DELIVERY_TIMEOUT.toNanos();
+
+  private record Request(Permit permit, long tokens) {}
 
   private final World world;
   private final Timeline time;
@@ -49,21 +53,30 @@ final class Sender {
       return;
     }
     permits.setReachable(node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
-    for (Permit permit; (permit = permits.tryAcquire(nextTokens)) != null; ) {
-      send(permit, nextTokens);
+    List<Request> gathered = new ArrayList<>();
+    while (gathered.size() < permits.mostPerWrite()
+        && permits.tryAcquire(nextTokens) instanceof Permit permit) {
+      if (world.bug == Bug.COOL_FROM_SEND) {
+        permit.delivered();
+      }
+      gathered.add(new Request(permit, nextTokens));
       nextTokens = sizes.getAsLong();
     }
-    long lateTimer = time.between(0, MILLISECOND);
-    node.after(permits.nanosUntilRetry(nextTokens) + lateTimer, this::sendWhatIsAllowed);
-  }
-
-  private void send(Permit permit, long tokens) {
-    if (world.bug == Bug.COOL_FROM_SEND) {
-      permit.delivered();
+    if (gathered.isEmpty()) {
+      long lateTimer = time.between(0, MILLISECOND);
+      node.after(permits.nanosUntilRetry(nextTokens) + lateTimer, this::sendWhatIsAllowed);
+      return;
     }
     // A pause can begin between the check of the lease and the write.
     long checked = time.now();
-    node.after(MILLISECOND / 10, () -> write(permit, tokens, time.now() - checked > MILLISECOND));
+    node.pause(node.machine.freezesAtWriteUntil - checked);
+    node.after(
+        MILLISECOND / 10,
+        () -> {
+          boolean late = time.now() - checked > MILLISECOND;
+          gathered.forEach(request -> write(request.permit(), request.tokens(), late));
+          sendWhatIsAllowed();
+        });
   }
 
   /** From here on the kernel has the request, and delivers it even if the process dies. */

@@ -1,0 +1,114 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.core.model.Quota.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Owners that freeze between checking their lease and writing, and all wake in one moment. */
+class FrozenOwnersTest {
+  private static final long TOKENS = 1000;
+
+  private World world;
+
+  @ParameterizedTest
+  @CsvSource({
+    "15000, 0, 0, 80, 1",
+    "15000, 0, 0, 80, 2",
+    "50, 0, 0, 80, 5",
+    "0, 600, 0, 8, 5",
+    "0, 0, 1000000, 8, 5"
+  })
+  void noWindowIsOver(long perSecond, long perMinute, long tokens, int workers, int generations) {
+    start(new Quota(perSecond, perMinute, tokens, NONE), workers);
+    long window = perSecond == NONE ? 60 * SECOND : SECOND;
+    long wake = world.time.now() + (generations + 1) * 10 * SECOND + 3 * window;
+    for (int generation = 0; generation < generations; generation++) {
+      for (Machine owner : owners()) {
+        // After a short stall, its next write is a full one.
+        owner.node().pause(40 * MILLISECOND);
+        owner.freezesAtWriteUntil = wake;
+      }
+      world.time.runFor(10 * SECOND);
+    }
+    world.time.runFor(wake - world.time.now());
+    List<Arrival> whileFrozen = world.gateway.inLast(window);
+    world.time.runFor(100 * MILLISECOND);
+
+    long limit = perSecond + perMinute + tokens / TOKENS;
+    List<Arrival> onWaking = world.gateway.inLast(window);
+    long late = onWaking.stream().filter(Arrival::late).count();
+    System.out.printf(
+        "limit of %d requests: %d sent while frozen, %d on waking, %d of them late%n",
+        limit, whileFrozen.size(), onWaking.size(), late);
+    assertThat(late).isGreaterThanOrEqualTo(generations);
+    assertThat(whileFrozen.size()).isGreaterThan((int) (0.85 * limit));
+    assertThat(busiest(window)).isLessThanOrEqualTo(limit);
+  }
+
+  @Test
+  void whatIsKeptForAnOwnerThatNeverReturnsComesBack() {
+    start(new Quota(20, NONE, NONE, NONE), 4);
+    for (int lost = 0; lost < 3; lost++) {
+      owners().forEach(owner -> owner.kill(true));
+      world.time.runFor(10 * SECOND);
+    }
+    assertThat(rate()).isBetween(17.5, 18.0);
+
+    world.time.runFor(600 * SECOND);
+    assertThat(rate()).isBetween(19.5, 20.0);
+  }
+
+  @Test
+  void nothingIsKeptForAnOwnerThatWasRestarted() {
+    start(new Quota(20, NONE, NONE, NONE), 2);
+    Machine owner = owners().getFirst();
+    owner.kill(true);
+    world.time.runFor(10 * SECOND);
+    owner.start();
+    world.time.runFor(5 * SECOND);
+
+    assertThat(rate()).isBetween(19.5, 20.0);
+  }
+
+  private void start(Quota quota, int workers) {
+    world = new World(1, Bug.NONE, Dealer.DEFAULT, quota);
+    world.start(1, workers);
+    world.time.runFor(2 * SECOND);
+    Sender.install(world, () -> TOKENS, MILLISECOND);
+    world.time.runFor(3 * SECOND);
+  }
+
+  private List<Machine> owners() {
+    var deal = world.keeper().node().control.deal(World.GATEWAY).orElseThrow();
+    return world.withRole(Role.WORKER).stream()
+        .filter(worker -> deal.owners().contains(worker.node().member.peer()))
+        .toList();
+  }
+
+  private double rate() {
+    world.time.runFor(10 * SECOND);
+    return world.gateway.inLast(10 * SECOND).size() / 10.0;
+  }
+
+  private long busiest(long window) {
+    List<Arrival> all = world.gateway.arrivals;
+    int most = 0;
+    for (int first = 0, last = 0; last < all.size(); last++) {
+      while (all.get(first).at() <= all.get(last).at() - window) {
+        first++;
+      }
+      most = Math.max(most, last - first + 1);
+    }
+    return most;
+  }
+}
