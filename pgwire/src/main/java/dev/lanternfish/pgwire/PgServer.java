@@ -41,9 +41,18 @@ public final class PgServer implements AutoCloseable {
 
   /** Takes the port. Clients wait until {@link #serve} is called. */
   public PgServer(InetSocketAddress address, SSLContext tls) {
+    this(listen(address), tls);
+  }
+
+  PgServer(ServerSocket listener, SSLContext tls) {
+    this.listener = listener;
     this.tls = tls;
+    Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
+  }
+
+  private static ServerSocket listen(InetSocketAddress address) {
     try {
-      listener = new ServerSocket(address.getPort(), SPARE_SOCKETS, address.getAddress());
+      return new ServerSocket(address.getPort(), SPARE_SOCKETS, address.getAddress());
     } catch (IOException e) {
       throw new SqlException(
           SqlState.SYSTEM_ERROR,
@@ -51,7 +60,6 @@ public final class PgServer implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), e.getMessage()),
           e);
     }
-    Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
   }
 
   public int port() {
