@@ -44,9 +44,14 @@ in two ways:
 The first version of `read_csv` made a column text as soon as one value was not a number. We then saved one sample file
 in 80 ways, as spreadsheets and people do. 16 of them gave a different result with no warning, mostly a numeric column
 turned into text by a thousands separator, a total row or a Unicode minus; `max` and `ORDER BY` would then be quietly
-wrong. Now the majority decides the type and the odd value fails with its line, which left 7. In six of those the file
-does say something else (another column, other names or order, dates as serial numbers, `1.0` for `1`, a unit in each
-cell). The seventh is a space after each comma, which is kept, as PostgreSQL keeps it. For COPY that is the only one.
+wrong. Now the majority decides the type and the odd value fails with its line, which left 7.
+
+We first judged all seven to be the file's own meaning. Two were not. A space after each comma stayed in the text, so
+`status = 'open'` matched nothing. Trimming every field would change real data, so the spaces go only if every unquoted
+field has one, and a header, a number or a date shows that they are layout. COPY asks instead, since PostgreSQL keeps
+them. And a column in which every price has its `$` won the vote as text; formatted numbers now vote as numbers, and
+`NULL` or `n/a` does not vote. What still differs does say something else: another column, other names or order, `1.0`
+for `1`, or dates as serial numbers, which nothing tells from numbers.
 
 COPY has two duties that collide: give PostgreSQL's rows, and do not misread a file. PostgreSQL reads `01/02/2026` as
 January, loads `,,,` as a row, and ignores the order of a header. In each case we fail and name the way to settle it,

@@ -2,12 +2,17 @@ package dev.lanternfish.tables;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table's column. Its constraint and default are only recorded here; the binder applies them. */
 public record TableColumn(String name, SqlType type, boolean notNull, @Nullable String defaultSql) {
   public static TableColumn of(Column column) {
     return new TableColumn(column.name(), column.type(), false, null);
+  }
+
+  public static List<TableColumn> of(List<Column> columns) {
+    return columns.stream().map(TableColumn::of).toList();
   }
 
   public Column column() {

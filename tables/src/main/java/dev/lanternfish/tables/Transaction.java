@@ -64,15 +64,6 @@ public final class Transaction implements AutoCloseable {
     return table(view, name);
   }
 
-  public List<TableName> tableNames() {
-    return TableEntry.all(view).stream().map(TableEntry::name).toList();
-  }
-
-  /** Whether a catalog has the table, for steps that share its namespace. */
-  public static boolean exists(CatalogSnapshot catalog, TableName name) {
-    return catalog.contains(TableEntry.key(name));
-  }
-
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
     requireFree(view, name);
     TableEntry entry = new TableEntry(name, editor.create(storage.store(), columns, options));
@@ -277,7 +268,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private static void requireFree(CatalogSnapshot catalog, TableName name) {
-    if (exists(catalog, name)) {
+    if (catalog.contains(TableEntry.key(name))) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
   }

@@ -48,7 +48,8 @@ class CopyTest {
   private static List<List<Object>> load(
       byte[] input, Map<String, String> options, List<Column> columns) {
     return Warehouse.drain(
-        CopyFormat.of(options, ZoneOffset.UTC).reader(new ByteArrayInputStream(input), columns),
+        CopyFormat.of(options, ZoneOffset.UTC)
+            .reader(new ByteArrayInputStream(input), TableColumn.of(columns)),
         columns.stream().map(Column::type).toList());
   }
 

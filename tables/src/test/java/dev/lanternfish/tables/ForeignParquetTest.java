@@ -96,6 +96,14 @@ class ForeignParquetTest {
             "boolean t");
   }
 
+  @Test
+  void columnsWhoseNamesDifferOnlyInCaseAreNotMerged() throws Exception {
+    Python.run(
+        directory, "import pandas; pandas.DataFrame({'a': [1], 'A': [2]}).to_parquet('a.parquet')");
+    assertFails(
+        () -> warehouse.files("parquet", directory), SqlState.DUPLICATE_COLUMN, "a.parquet");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "flavor='spark'"})
   void readsWhatPandasWritesAlsoInSparksFlavor(String options) throws Exception {

@@ -24,6 +24,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -111,6 +112,30 @@ class TextFilesTest {
   void otherTextWithDigitsIsText(String value) throws IOException {
     assertThat(warehouse.read(source("csv", "word\n" + value, Map.of())))
         .containsExactly(row(value));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ".5, numeric",
+    "+1.5, numeric",
+    "+4912345, text",
+    "15-Feb-24, date",
+    "15-Abc-24, text"
+  })
+  void otherSpellingsKeepTheirType(String value, String type) throws IOException {
+    ScanSource source = source("csv", "value\n" + value, Map.of());
+    assertThat(source.columns().getFirst().type()).hasToString(type);
+    assertThat(warehouse.read(source)).hasSize(1);
+  }
+
+  @Test
+  void markersOfMissingValuesDoNotOutvoteNumbers() throws IOException {
+    String content = "n,country\nNULL,NA\nNULL,NA\n7,NA\n";
+    ScanSource source = source("csv", content, Map.of());
+    assertFails(
+        () -> warehouse.read(source), SqlState.INVALID_TEXT_REPRESENTATION, "line 2, column \"n\"");
+    assertThat(warehouse.read(source("csv", content, Map.of("null", "NULL"))))
+        .containsExactly(row(null, "NA"), row(null, "NA"), row(7L, "NA"));
   }
 
   @Test

@@ -155,7 +155,9 @@ class TransactionTest {
           transaction.rename(T, old);
           transaction.rename(fresh, T);
           transaction.drop(old);
-          assertThat(transaction.tableNames()).containsExactly(T);
+          assertThat(TableEntry.all(transaction.catalog()))
+              .extracting(TableEntry::name)
+              .containsExactly(T);
         });
     assertThat(other.read()).containsExactly(row("new"));
   }

@@ -138,7 +138,10 @@ public final class StorageBench implements Callable<Integer> {
       time(
           "parse them as " + name + ", " + text.length / 1_000_000 + " MB",
           TICKETS,
-          () -> drain(format.reader(new ByteArrayInputStream(text), Ticket.COLUMNS), _ -> {}));
+          () ->
+              drain(
+                  format.reader(new ByteArrayInputStream(text), TableColumn.of(Ticket.COLUMNS)),
+                  _ -> {}));
     }
   }
 

@@ -48,7 +48,8 @@ public final class Copies {
   /** Returns the command's tag. */
   public String from(UtilityStatement.CopyFrom copy) {
     Table table = scope.transaction().table(scope.names().require(copy.table(), Privilege.INSERT));
-    List<Column> columns = columns(table, copy.columns());
+    List<TableColumn> targets = columns(table, copy.columns());
+    List<Column> columns = targets.stream().map(TableColumn::column).toList();
     Optional<CopyFormat> text = textFormat(copy.options());
     BoundStatement.Append load =
         new Queries(scope)
@@ -56,7 +57,7 @@ public final class Copies {
             .bindLoad(StatementCatalog.stored(table), new ScanSource.Coordinator(INPUT, columns));
     try (InputStream input =
             open(copy.path(), columns.size(), text.isPresent() ? Format.TEXT : Format.BINARY);
-        PageSource reader = text.map(format -> format.reader(input, columns)).orElse(null)) {
+        PageSource reader = text.map(format -> format.reader(input, targets)).orElse(null)) {
       Iterator<Page> pages =
           reader == null ? BinaryCopy.read(columns, input) : rows(reader).iterator();
       long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages));
@@ -110,12 +111,12 @@ public final class Copies {
     };
   }
 
-  private static List<Column> columns(Table table, List<String> names) {
+  private static List<TableColumn> columns(Table table, List<String> names) {
     if (names.isEmpty()) {
-      return table.columns().stream().map(TableColumn::column).toList();
+      return table.columns();
     }
     RelationCommands.requireDistinct(names);
-    return names.stream().map(name -> TableAlterations.column(table, name).column()).toList();
+    return names.stream().map(name -> TableAlterations.column(table, name)).toList();
   }
 
   /** Empty for the binary format, which has no options. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.text.EscapedLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.LinePages;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * where its reading is likely a mistake. Some files that it refuses load too.
  */
 public final class CopyFormat {
-  private static final List<String> UNSUPPORTED =
-      List.of("default", "on_error", "reject_limit", "log_verbosity");
-
   private final TextOptions options;
   private final boolean csv;
 
@@ -44,13 +42,7 @@ public final class CopyFormat {
   /** Checks COPY's options, whose names are in lower case. A bare option's value is "true". */
   public static CopyFormat of(Map<String, String> values, ZoneId zone) {
     TextOptions options = new TextOptions(values, zone);
-    UNSUPPORTED.stream()
-        .filter(options::has)
-        .findFirst()
-        .ifPresent(
-            name -> {
-              throw SqlException.unsupported("COPY's option " + name);
-            });
+    refuse(options, "COPY", "default", "on_error", "reject_limit", "log_verbosity");
     CopyFormat format =
         switch (options.text("format", "text").toLowerCase(Locale.ROOT)) {
           case "text" ->
@@ -99,13 +91,15 @@ public final class CopyFormat {
   }
 
   /** Reads lazily, and leaves the input open. An error names the line, the column and the cause. */
-  public PageSource reader(InputStream input, List<Column> columns) {
+  public PageSource reader(InputStream input, List<TableColumn> targets) {
+    refuse(options, "COPY FROM", "force_quote");
+    List<Column> columns = targets.stream().map(TableColumn::column).toList();
     Supplier<LinePages> pages =
         Suppliers.memoize(
             () ->
                 new LinePages(
                     dataLines(input, columns),
-                    columns,
+                    targets,
                     IntStream.range(0, columns.size()).boxed().toList(),
                     options));
     return new PageSource() {
@@ -123,7 +117,20 @@ public final class CopyFormat {
     if (!options.charset().equals(UTF_8)) {
       throw SqlException.unsupported("COPY TO in an encoding other than UTF8");
     }
+    refuse(
+        options, "COPY TO", "force_null", "force_not_null", "date_order", "empty_rows", "spaces");
+    if (mustMatchHeader()) {
+      throw SqlException.unsupported("HEADER MATCH in COPY TO");
+    }
     return new CopyWriter(this, columns, options.zone());
+  }
+
+  private static void refuse(TextOptions options, String command, String... names) {
+    for (String name : names) {
+      if (options.has(name)) {
+        throw SqlException.unsupported("the option " + name + " in " + command);
+      }
+    }
   }
 
   private Lines dataLines(InputStream input, List<Column> columns) {

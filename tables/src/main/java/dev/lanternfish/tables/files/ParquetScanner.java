@@ -19,9 +19,11 @@ import dev.lanternfish.tables.parquet.RowGroupMetrics;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.parquet.metadata.BlockMetadata;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -42,7 +44,7 @@ public final class ParquetScanner implements Scanner {
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
   public ScanSource.Files describe(String path, List<ScanSource.File> files) {
-    List<List<Column>> perFile = eachFile(files, file -> parquet.footer(file).sqlColumns());
+    List<List<Column>> perFile = eachFile(files, this::columns);
     Map<String, Column> columns = new LinkedHashMap<>();
     for (int i = 0; i < files.size(); i++) {
       String uri = files.get(i).uri();
@@ -54,6 +56,20 @@ public final class ParquetScanner implements Scanner {
     }
     return new ScanSource.Files(
         path, List.copyOf(columns.values()), ScanSource.Format.PARQUET, files, Map.of());
+  }
+
+  private List<Column> columns(ScanSource.File file) {
+    List<Column> columns = parquet.footer(file).sqlColumns();
+    Set<String> names = new HashSet<>();
+    for (Column column : columns) {
+      if (!names.add(column.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "\"%s\" has two columns named \"%s\", in some case"
+                .formatted(file.uri(), column.name()));
+      }
+    }
+    return columns;
   }
 
   private static Column wider(Column known, Column next, String uri) {

@@ -11,6 +11,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Scanner;
 import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.text.LinePages;
 import dev.lanternfish.tables.text.Lines;
@@ -121,7 +122,7 @@ public final class TextScanner implements Scanner {
       private LinePages pages() {
         if (pages == null) {
           Lines lines = parse(source.format(), input, options).lines(source.columns());
-          pages = new LinePages(lines, source.columns(), scan.columns(), options);
+          pages = new LinePages(lines, TableColumn.of(source.columns()), scan.columns(), options);
         }
         return pages;
       }

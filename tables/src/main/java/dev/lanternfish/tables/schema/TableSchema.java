@@ -37,7 +37,7 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   }
 
   public static TableSchema ofColumns(List<Column> columns) {
-    return create(columns.stream().map(TableColumn::of).toList());
+    return create(TableColumn.of(columns));
   }
 
   public static TableSchema of(TableMetadata metadata) {

@@ -1,8 +1,9 @@
 package dev.lanternfish.tables.text;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.tables.TableColumn;
 import io.trino.spi.PageBuilder;
 import io.trino.spi.connector.SourcePage;
 import java.util.ArrayList;
@@ -15,13 +16,14 @@ public final class LinePages {
   private static final int PAGE_ROWS = 8192;
 
   private final Lookahead lines;
-  private final List<Column> columns;
+  private final List<TableColumn> columns;
   private final List<Integer> wanted;
   private final List<FieldParser> parsers = new ArrayList<>();
   private final PageBuilder page;
 
   /** Only the wanted columns are parsed, and the pages hold them in that order. */
-  public LinePages(Lines lines, List<Column> columns, List<Integer> wanted, TextOptions options) {
+  public LinePages(
+      Lines lines, List<TableColumn> columns, List<Integer> wanted, TextOptions options) {
     this.lines = new Lookahead(lines);
     this.columns = columns;
     this.wanted = wanted;
@@ -64,9 +66,13 @@ public final class LinePages {
     }
     page.declarePosition();
     for (int channel = 0; channel < wanted.size(); channel++) {
-      Column column = columns.get(wanted.get(channel));
+      TableColumn column = columns.get(wanted.get(channel));
       String field = fields.get(wanted.get(channel));
       try {
+        if (field == null && column.notNull()) {
+          throw new SqlException(
+              SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+        }
         Values.write(
             column.type(),
             page.getBlockBuilder(channel),

@@ -20,7 +20,11 @@ public final class TypeGuess {
   private static final Pattern CODE = Pattern.compile("\\s*[0+]\\d[\\d ]*");
 
   private static final Pattern NUMBER =
-      Pattern.compile("-?(?:0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+      Pattern.compile(
+          "(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
+  /** How other programs write a missing value. It is no evidence that a column is text. */
+  private static final Pattern MISSING = Pattern.compile("(?i)null|\\\\N|#?n/?a|nan|none|-");
 
   /** A number as a spreadsheet shows it: with a currency, a percent sign or grouped thousands. */
   private static final Pattern FORMATTED_NUMBER =
@@ -34,7 +38,7 @@ public final class TypeGuess {
           Pattern.COMMENTS);
 
   private static final Pattern MAY_BE_DATE =
-      Pattern.compile("(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}");
+      Pattern.compile("(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}|\\d\\d?-[A-Za-z]{3}-\\d\\d(?: .*)?");
   private static final Pattern ZONE =
       Pattern.compile(".*:\\d\\d(?:\\.\\d+)? *(?:[-+]\\d.*|(?![AaPp][Mm]$)[A-Za-z].*)");
   private static final int BIGINT_DIGITS = 18;
@@ -52,7 +56,7 @@ public final class TypeGuess {
   }
 
   public void addField(@Nullable String field) {
-    if (field == null || field.isEmpty()) {
+    if (field == null || field.isEmpty() || MISSING.matcher(field).matches()) {
       return;
     }
     SqlType seen = FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field);
