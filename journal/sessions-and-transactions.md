@@ -54,6 +54,10 @@ more with no model call is no longer paced. That gave 1.12, in a single run on a
 that the binder inlines. The hardest client was asyncpg. The assumption was that it knows `float4[]`, the type of an
 embedding; it looks that type up with two nested recursive queries, so the binder had to learn `WITH RECURSIVE`.
 
+`pg_depend` and `pg_rewrite` were at first empty, like the catalogs of indexes. That was a wrong answer: views exist, and
+dbt reads those two to learn which views a `DROP ... CASCADE` takes with it. A catalog may be empty only if what it
+lists cannot exist here.
+
 Running the same psql scripts on PostgreSQL found one wrong answer: `SET TIME ZONE -3` counted west where PostgreSQL
 counts east.
 

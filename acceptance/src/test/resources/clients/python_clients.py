@@ -123,7 +123,10 @@ def use_dbt_statements():
             union all select viewname, 'view' from pg_views where schemaname ilike 'marts'
             union all select matviewname, 'matview' from pg_matviews where schemaname ilike 'marts'""")
         check(sorted(existing), [] if run == 1 else [("model", "table"), ("on_top", "view")])
-        check(rows("select d.refobjid from pg_depend d join pg_rewrite r on r.oid = d.objid"), [])
+        read_by_view = rows("""
+            select d.refobjid::regclass::text from pg_depend d join pg_rewrite r on r.oid = d.objid
+            where r.ev_class = to_regclass('marts.on_top') and d.deptype = 'n'""")
+        check(read_by_view, [] if run == 1 else [("marts.model",)])
         rows("BEGIN")
         rows(f'create table {schema}."model__dbt_tmp" as (select {run} as id, \'a\' as note);')
         if existing:

@@ -39,7 +39,7 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"transactions.sql", "definitions.sql"})
+  @ValueSource(strings = {"transactions.sql", "definitions.sql", "catalogs.sql", "dbt.sql"})
   void psqlPrintsWhatItDoesForPostgres(String script) throws Exception {
     String[] arguments = {"-XaA", "-v", "VERBOSITY=sqlstate", "-f", Program.resource(script)};
     String expected =
@@ -94,6 +94,49 @@ class ClientsTest {
             "body|text",
             "admin|Superuser",
             "lanternfish|admin|UTF8");
+  }
+
+  @Test
+  void psqlListsPrivilegesAndPartitioning() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE granted (at date) WITH (partitioning = 'month(at)')");
+      sql.run("CREATE ROLE team; CREATE USER bo; GRANT team TO bo");
+      sql.run("GRANT SELECT, INSERT ON granted TO team; GRANT USAGE ON MODEL small TO team");
+    }
+    String models =
+        "SELECT role_name, name, privileges FROM system.privileges WHERE kind = 'model'";
+    assertThat(
+            start(
+                    "psql",
+                    "-XA",
+                    "-c",
+                    "\\dp granted",
+                    "-c",
+                    "\\d+ granted",
+                    "-c",
+                    "\\drg",
+                    "-c",
+                    models)
+                .finish(0))
+        .contains("team=ar/admin", "partitioning=month(\"at\")", "bo|team|", "bo|small|{USAGE}")
+        .doesNotContain("bo|vectors", "ERROR");
+  }
+
+  @Test
+  void aLoadThatDoesNotFitItsTableSaysWhy() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE narrow (id int NOT NULL)");
+      Path file = Files.writeString(cluster.dir().resolve("wide.csv"), "id,body\n1,a\n");
+      assertThatThrownBy(() -> sql.run("INSERT INTO narrow SELECT * FROM read_csv('" + file + "')"))
+          .hasFieldOrPropertyWithValue("SQLState", "42601")
+          .hasMessageContaining("INSERT has more expressions than target columns");
+      var copies = sql.connection().unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(
+              () -> copies.copyIn("COPY narrow FROM STDIN", new StringReader("1\n\\N\n")))
+          .hasFieldOrPropertyWithValue("SQLState", "23502")
+          .hasMessageContaining("line 2, column \"id\"");
+      assertThat(sql.number("SELECT count(*) FROM narrow")).isZero();
+    }
   }
 
   @Test

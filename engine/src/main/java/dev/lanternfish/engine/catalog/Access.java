@@ -2,6 +2,8 @@ package dev.lanternfish.engine.catalog;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,16 +14,21 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
   /** The role that every user belongs to. */
   public static final String PUBLIC = "public";
 
+  public static final Set<Privilege> ON_RELATIONS =
+      Sets.immutableEnumSet(EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE));
+  public static final Set<Privilege> ON_SCHEMAS =
+      Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
+
   public static Access ownedBy(String owner) {
     return new Access(owner, Map.of());
   }
 
   public Access withOwner(String newOwner) {
-    return new Access(newOwner, grants);
+    return new Access(newOwner, grants).with(newOwner, Set.of());
   }
 
   public Access grant(String role, Set<Privilege> privileges) {
-    return with(role, Sets.union(of(role), privileges));
+    return role.equals(owner) ? this : with(role, Sets.union(of(role), privileges));
   }
 
   public Access revoke(String role, Set<Privilege> privileges) {
@@ -30,6 +37,13 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
 
   public Set<Privilege> of(String role) {
     return grants.getOrDefault(role, Set.of());
+  }
+
+  /** The grants, after one that gives the owner all that is possible. */
+  public Map<String, Set<Privilege>> withOwnersGrant(Set<Privilege> possible) {
+    Map<String, Set<Privilege>> all = new LinkedHashMap<>(Map.of(owner, possible));
+    grants.forEach(all::putIfAbsent);
+    return all;
   }
 
   public boolean mentions(String role) {

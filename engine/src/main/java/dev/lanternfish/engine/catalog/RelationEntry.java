@@ -42,7 +42,16 @@ public record RelationEntry(
    */
   public record View(
       String sql, List<String> columnNames, List<Column> columns, List<Dependency> dependencies)
-      implements Body {}
+      implements Body {
+    /** Built-in tables have no entry, and are left out. */
+    public List<RelationEntry> reads(Draft catalog) {
+      return dependencies.stream()
+          .map(Dependency::target)
+          .distinct()
+          .flatMap(name -> catalog.get(Keyspace.RELATIONS, key(name)).stream())
+          .toList();
+    }
+  }
 
   /**
    * What a name in a view's query meant when the view was made. The view keeps that meaning when

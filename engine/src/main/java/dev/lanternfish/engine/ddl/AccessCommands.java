@@ -198,8 +198,19 @@ public final class AccessCommands {
                 Keyspace.ROLES,
                 member,
                 old -> old.withMemberOf(combine.apply(old.memberOf(), Set.copyOf(roles))));
+            requireNoCycle(catalog, member);
           }
         });
+  }
+
+  private static void requireNoCycle(Draft catalog, String member) {
+    for (String role : catalog.require(Keyspace.ROLES, member).memberOf()) {
+      if (Principal.of(catalog, role).roles().contains(member)) {
+        throw new SqlException(
+            SqlState.INVALID_GRANT_OPERATION,
+            "role \"%s\" is a member of role \"%s\"".formatted(role, member));
+      }
+    }
   }
 
   private void changeAccess(

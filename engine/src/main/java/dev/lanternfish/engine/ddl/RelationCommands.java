@@ -98,15 +98,7 @@ public final class RelationCommands {
             create.columnNames(),
             renamed(bound.columns(), create.columnNames()),
             catalog.dependencies());
-    List<RelationEntry> used =
-        view.dependencies().stream()
-            .flatMap(
-                on ->
-                    scope
-                        .catalog()
-                        .get(Keyspace.RELATIONS, RelationEntry.key(on.target()))
-                        .stream())
-            .toList();
+    List<RelationEntry> used = view.reads(scope.catalog());
     boolean temporary = create.temporary() || used.stream().anyMatch(RelationEntry::temporary);
     QualifiedName name = scope.names().forCreation(create.name(), temporary);
     scope.change(latest -> used.forEach(latest::latest));

@@ -44,6 +44,9 @@ public final class Writes {
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
     scope.activity().countRows(rows);
+    if (statement instanceof DataStatement.CreateTableAs create && !create.withData()) {
+      return "CREATE TABLE AS";
+    }
     return switch (statement) {
           case DataStatement.Insert _ -> "INSERT 0 ";
           case DataStatement.Update _ -> "UPDATE ";

@@ -65,6 +65,14 @@ final class TransactionBlock {
   }
 
   void set(Setting setting, @Nullable String value, boolean local) {
+    if (value != null && setting == Setting.TRANSACTION_ISOLATION) {
+      setIsolation(value);
+      return;
+    }
+    if (value != null && setting == Setting.TRANSACTION_READ_ONLY) {
+      setReadOnly(value);
+      return;
+    }
     if (value == null) {
       setting.requireChangeable();
     }
@@ -233,18 +241,31 @@ final class TransactionBlock {
 
   private void setModes(TransactionStatement.Modes modes) {
     if (modes.isolation() != null) {
-      String level = Setting.DEFAULT_TRANSACTION_ISOLATION.parse(spell(modes.isolation()));
-      if (work != null && !level.equals(settings().get(Setting.TRANSACTION_ISOLATION))) {
-        throw new SqlException(
-            SqlState.ACTIVE_SQL_TRANSACTION,
-            "SET TRANSACTION ISOLATION LEVEL must be called before any query");
-      }
-      settings = settings.with(Setting.TRANSACTION_ISOLATION, level, true);
+      setIsolation(spell(modes.isolation()));
     }
     if (modes.readOnly() != null) {
-      settings =
-          settings.with(Setting.TRANSACTION_READ_ONLY, modes.readOnly() ? "on" : "off", true);
+      setReadOnly(modes.readOnly().toString());
     }
+  }
+
+  private void setIsolation(String value) {
+    String level = Setting.DEFAULT_TRANSACTION_ISOLATION.parse(value);
+    if (work != null && !level.equals(settings().get(Setting.TRANSACTION_ISOLATION))) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    settings = settings.with(Setting.TRANSACTION_ISOLATION, level, true);
+  }
+
+  private void setReadOnly(String value) {
+    String readOnly = Setting.DEFAULT_TRANSACTION_READ_ONLY.parse(value);
+    if (work != null && readOnly.equals("off") && settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query");
+    }
+    settings = settings.with(Setting.TRANSACTION_READ_ONLY, readOnly, true);
   }
 
   private void setDefaultModes(TransactionStatement.Modes modes) {

@@ -38,7 +38,10 @@ public enum Setting {
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.only("1", "2", "3")),
   STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", SettingValues.only("on")),
   CLIENT_MIN_MESSAGES(
-      "client_min_messages", "notice", SettingValues.oneOf("log", "notice", "warning", "error")),
+      "client_min_messages",
+      "notice",
+      SettingValues.oneOf(
+          "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", "read committed", SettingValues::isolation),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::onOff),
@@ -73,10 +76,11 @@ public enum Setting {
           IS_SUPERUSER,
           SESSION_AUTHORIZATION);
 
-  /** PostgreSQL's better-known knobs, which are missing here and not misspelled. */
+  /** PostgreSQL's better-known knobs and its custom settings: missing here, and not misspelled. */
   private static final Pattern POSTGRES_TUNING =
       Pattern.compile(
-          "(?i)(maintenance_)?work_mem|enable_\\w+|max_parallel_\\w+|\\w+_page_cost|synchronous_commit");
+          "(?i)(maintenance_)?work_mem|enable_\\w+|max_parallel_\\w+|\\w+_page_cost|synchronous_commit"
+              + "|row_security|check_function_bodies|xmloption|default_tablespace|\\w+\\.\\w+");
 
   private final String sqlName;
   private final String defaultValue;

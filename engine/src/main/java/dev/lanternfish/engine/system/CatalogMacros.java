@@ -42,12 +42,17 @@ final class CatalogMacros {
     define("pg_get_viewdef", TEXT, ofNamedRelation("view_sql"), TEXT, BOOLEAN);
     define("to_regclass", OID, RELATION_OID, TEXT);
     define("regclassin", OID, orMissing(RELATION_OID, Keyspace.RELATIONS), TEXT);
+    definePrivilegeTest("has_table_privilege", "relation", "regclass", "upper(%s)");
+    definePrivilegeTest("has_schema_privilege", "schema", "regnamespace", "upper(%s)");
+    // Every member inherits, so membership and usage are one.
+    definePrivilegeTest("pg_has_role", "role", "regrole", "replace(upper(%s), 'MEMBER', 'USAGE')");
     define(
-        "has_table_privilege",
-        BOOLEAN,
-        ofNamedRelation("privileges") + " && regexp_split_to_array(upper($2), ' *, *')",
-        TEXT,
+        "regrolein",
+        OID,
+        orMissing("(SELECT oid FROM pg_catalog.pg_roles WHERE rolname = $1)", Keyspace.ROLES),
         TEXT);
+    // Other sessions' temporary schemas are never listed.
+    define("pg_is_other_temp_schema", BOOLEAN, "false", OID);
     define(
         "regnamespacein",
         OID,
@@ -59,7 +64,7 @@ final class CatalogMacros {
         "(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = $1)",
         OID);
     define(
-        "pg_get_userbyid",
+        "pg_get_userbyid regroleout",
         SqlType.NAME,
         "(SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)",
         OID);
@@ -102,6 +107,29 @@ final class CatalogMacros {
           name + "/" + parameters.length,
           new CatalogFunction.Inlined(List.of(parameters), result, sql));
     }
+  }
+
+  /** With a role as its first argument, or without one for the current user. */
+  private static void definePrivilegeTest(
+      String name, String kind, String oidType, String folding) {
+    String sql =
+        """
+      CASE WHEN %1$s::regrole IS NOT NULL AND %2$s::%4$s IS NOT NULL AND %3$s IS NOT NULL THEN EXISTS (
+        SELECT FROM system.privileges WHERE kind = '%5$s' AND role_oid = %1$s::regrole AND oid = %2$s::%4$s
+        AND privileges && regexp_split_to_array(%3$s, ' *, *')) END""";
+    define(
+        name,
+        BOOLEAN,
+        sql.formatted("current_user", "$1", folding.formatted("$2"), oidType, kind),
+        TEXT,
+        TEXT);
+    define(
+        name,
+        BOOLEAN,
+        sql.formatted("$1", "$2", folding.formatted("$3"), oidType, kind),
+        TEXT,
+        TEXT,
+        TEXT);
   }
 
   private static String ofRelation(String column) {

@@ -7,6 +7,7 @@ import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
@@ -15,6 +16,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL standard's catalog. It lists only the relations that the user has some right to. */
@@ -29,8 +31,8 @@ final class InformationSchema {
         tables(),
         views(),
         columns(),
-        grants("table_privileges"),
-        grants("role_table_grants"));
+        grants("table_privileges", _ -> true),
+        grants("role_table_grants", role -> !role.equals(Access.PUBLIC)));
   }
 
   private static List<RelationInfo> accessible(Scope scope) {
@@ -61,7 +63,15 @@ final class InformationSchema {
                 relation.isTemporary()
                     ? "LOCAL TEMPORARY"
                     : relation.isView() ? "VIEW" : "BASE TABLE")
-        .text("is_insertable_into", relation -> yesOrNo(relation.stored().isPresent()));
+        .constant(SqlType.NAME, null, "self_referencing_column_name")
+        .constant(SqlType.TEXT, null, "reference_generation")
+        .constant(
+            SqlType.NAME,
+            null,
+            "user_defined_type_catalog user_defined_type_schema user_defined_type_name")
+        .text("is_insertable_into", relation -> yesOrNo(relation.stored().isPresent()))
+        .constant(SqlType.TEXT, "NO", "is_typed")
+        .constant(SqlType.TEXT, null, "commit_action");
   }
 
   private static BuiltInTable<RelationInfo> views() {
@@ -70,7 +80,11 @@ final class InformationSchema {
             scope -> accessible(scope).stream().filter(RelationInfo::isView).toList(),
             Function.identity())
         .text("view_definition", RelationInfo::viewSql)
-        .constant(SqlType.TEXT, "NO", "is_updatable is_insertable_into");
+        .constant(SqlType.TEXT, "NONE", "check_option")
+        .constant(
+            SqlType.TEXT,
+            "NO",
+            "is_updatable is_insertable_into is_trigger_updatable is_trigger_deletable is_trigger_insertable_into");
   }
 
   private static BuiltInTable<Attribute> columns() {
@@ -87,42 +101,83 @@ final class InformationSchema {
         .integer(
             "character_maximum_length",
             attribute -> PgTypes.isString(attribute.type()) ? bound(attribute.type()) : null)
+        .integer("character_octet_length", attribute -> octets(attribute.type()))
         .integer("numeric_precision", attribute -> precision(attribute.type()))
         .integer("numeric_precision_radix", attribute -> radix(attribute.type()))
         .integer("numeric_scale", attribute -> scale(attribute.type()))
         .integer("datetime_precision", attribute -> fractionalDigits(attribute.type()))
-        .constant(SqlType.NAME, null, "collation_name domain_name")
+        .constant(SqlType.TEXT, null, "interval_type")
+        .constant(SqlType.INTEGER, null, "interval_precision")
+        .constant(
+            SqlType.NAME,
+            null,
+            "character_set_catalog character_set_schema character_set_name collation_catalog"
+                + " collation_schema collation_name domain_catalog domain_schema domain_name")
         .constant(SqlType.NAME, Bootstrap.DATABASE, "udt_catalog")
         .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "udt_schema")
         .name("udt_name", attribute -> PgTypes.catalogName(attribute.type()))
-        .constant(SqlType.TEXT, "NO", "is_identity")
-        .constant(SqlType.TEXT, "NEVER", "is_generated");
+        .constant(SqlType.NAME, null, "scope_catalog scope_schema scope_name")
+        .constant(SqlType.INTEGER, null, "maximum_cardinality")
+        .name("dtd_identifier", attribute -> Integer.toString(attribute.number()))
+        .constant(SqlType.TEXT, "NO", "is_self_referencing is_identity")
+        .constant(
+            SqlType.TEXT,
+            null,
+            "identity_generation identity_start identity_increment identity_maximum identity_minimum")
+        .constant(SqlType.TEXT, "NO", "identity_cycle")
+        .constant(SqlType.TEXT, "NEVER", "is_generated")
+        .constant(SqlType.TEXT, null, "generation_expression")
+        .text("is_updatable", attribute -> yesOrNo(attribute.relation().stored().isPresent()));
   }
 
-  private static BuiltInTable<Grant> grants(String name) {
-    return aboutRelations(name, InformationSchema::grants, Grant::relation)
+  private static BuiltInTable<Grant> grants(String name, Predicate<String> counts) {
+    return new BuiltInTable<>(
+            BuiltInTables.INFORMATION_SCHEMA, name, scope -> grants(scope, counts))
         .name("grantor", grant -> grant.relation().access().owner())
         .name(
             "grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
+        .constant(SqlType.NAME, Bootstrap.DATABASE, "table_catalog")
+        .name("table_schema", grant -> grant.relation().schema())
+        .name("table_name", grant -> grant.relation().simpleName())
         .text("privilege_type", grant -> grant.privilege().name())
-        .constant(SqlType.TEXT, "NO", "is_grantable");
+        .text(
+            "is_grantable",
+            grant -> yesOrNo(grant.grantee().equals(grant.relation().access().owner())))
+        .text("with_hierarchy", grant -> yesOrNo(grant.privilege() == Privilege.SELECT));
   }
 
-  private static List<Grant> grants(Scope scope) {
+  /**
+   * The grants that one of the user's roles gave or got.
+   *
+   * @param counts whether a grantee counts as a role of the user's
+   */
+  private static List<Grant> grants(Scope scope, Predicate<String> counts) {
+    Principal user = scope.principal();
     List<Grant> grants = new ArrayList<>();
-    for (RelationInfo relation : accessible(scope)) {
-      relation
-          .access()
-          .grants()
+    for (RelationInfo relation : RelationInfo.all(scope)) {
+      Access access = relation.access();
+      access
+          .withOwnersGrant(Access.ON_RELATIONS)
           .forEach(
-              (role, privileges) ->
-                  privileges.forEach(each -> grants.add(new Grant(relation, role, each))));
+              (role, privileges) -> {
+                if (user.owns(access) || (user.roles().contains(role) && counts.test(role))) {
+                  privileges.forEach(each -> grants.add(new Grant(relation, role, each)));
+                }
+              });
     }
     return grants;
   }
 
   private static @Nullable Integer bound(SqlType type) {
     return type.precision() == SqlType.UNBOUNDED ? null : type.precision();
+  }
+
+  /** Four bytes a character, or the gigabyte that PostgreSQL reports for any length. */
+  private static @Nullable Integer octets(SqlType type) {
+    if (!PgTypes.isString(type)) {
+      return null;
+    }
+    return type.precision() == SqlType.UNBOUNDED ? 1 << 30 : 4 * type.precision();
   }
 
   private static @Nullable Integer precision(SqlType type) {

@@ -11,6 +11,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 final class Oids {
   static final int DATABASE = 16_384;
   static final int PG_CLASS = 1259;
+  static final int PG_REWRITE = 2618;
   static final int ACCESS_METHOD = 2;
   static final int DEFAULT_COLLATION = 100;
 
@@ -33,9 +34,11 @@ final class Oids {
 
   /** Below the numbers of the relations that users make. */
   static int builtIn(QualifiedName table) {
-    return table.name().equals("pg_class")
-        ? PG_CLASS
-        : FIRST + Math.floorMod(hash(table.toString()), RANGE);
+    return switch (table.name()) {
+      case "pg_class" -> PG_CLASS;
+      case "pg_rewrite" -> PG_REWRITE;
+      default -> FIRST + Math.floorMod(hash(table.toString()), RANGE);
+    };
   }
 
   private static int hash(String name) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.system;
 
-import static java.util.stream.Collectors.joining;
-
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
@@ -18,20 +18,30 @@ import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of pg_catalog that describe schemas, relations and columns. */
 final class PgRelations {
   private static final SqlType TEXTS = SqlType.arrayOf(SqlType.TEXT);
+
+  /** In the order in which PostgreSQL prints them. */
   private static final Map<Privilege, String> ACL_LETTERS =
-      Map.of(
-          Privilege.SELECT, "r",
-          Privilege.INSERT, "a",
-          Privilege.UPDATE, "w",
-          Privilege.DELETE, "d",
-          Privilege.TRUNCATE, "D",
-          Privilege.USAGE, "U",
-          Privilege.CREATE, "C");
+      ImmutableMap.of(
+          Privilege.INSERT,
+          "a",
+          Privilege.SELECT,
+          "r",
+          Privilege.UPDATE,
+          "w",
+          Privilege.DELETE,
+          "d",
+          Privilege.TRUNCATE,
+          "D",
+          Privilege.USAGE,
+          "U",
+          Privilege.CREATE,
+          "C");
 
   private record Comment(int relation, int column, String text) {}
 
@@ -45,7 +55,12 @@ final class PgRelations {
   static List<SchemaEntry> schemas(Scope scope) {
     List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
     BuiltInTables.SCHEMAS.forEach(
-        name -> schemas.add(new SchemaEntry(name, Access.ownedBy(Bootstrap.ADMINISTRATOR))));
+        name ->
+            schemas.add(
+                new SchemaEntry(
+                    name,
+                    Access.ownedBy(Bootstrap.ADMINISTRATOR)
+                        .grant(Access.PUBLIC, Set.of(Privilege.USAGE)))));
     String temporary = scope.names().temporarySchema();
     if (!scope.catalog().list(Keyspace.RELATIONS, temporary).isEmpty()) {
       schemas.add(new SchemaEntry(temporary, Access.ownedBy(scope.user())));
@@ -58,7 +73,7 @@ final class PgRelations {
         .oid("oid", schema -> Oids.schema(schema.name()))
         .name("nspname", SchemaEntry::name)
         .oid("nspowner", schema -> Oids.role(schema.access().owner()))
-        .column("nspacl", TEXTS, schema -> acl(schema.access(), "UC"));
+        .column("nspacl", TEXTS, schema -> acl(schema.access(), Access.ON_SCHEMAS));
   }
 
   private static BuiltInTable<RelationInfo> classes() {
@@ -75,39 +90,37 @@ final class PgRelations {
             "reltuples",
             SqlType.REAL,
             relation -> (double) (float) relation.stored().map(Table::rows).orElse(-1L))
-        .column("relacl", TEXTS, relation -> acl(relation.access(), "arwdD"))
+        .column("relacl", TEXTS, relation -> acl(relation.access(), Access.ON_RELATIONS))
         .constant(SqlType.OID, 0, "reltype reloftype relfilenode reltablespace reltoastrelid")
         .constant(SqlType.INTEGER, 0, "relpages relallvisible")
         .constant(SqlType.SMALLINT, 0, "relchecks")
         .constant(
             SqlType.BOOLEAN,
             false,
-            "relhasindex relisshared relhasrules relhastriggers relhassubclass relrowsecurity"
+            "relhasindex relisshared relhastriggers relhassubclass relrowsecurity"
                 + " relforcerowsecurity relispartition")
         .constant(SqlType.BOOLEAN, true, "relispopulated")
         .constant(SqlType.TEXT, "d", "relreplident")
         .constant(SqlType.TEXT, null, "relpartbound")
-        .constant(TEXTS, null, "reloptions");
+        .bool("relhasrules", RelationInfo::isView)
+        .column("reloptions", TEXTS, RelationInfo::options);
   }
 
   /** In the text form of PostgreSQL's aclitem, and NULL where nothing has been granted. */
-  private static @Nullable List<String> acl(Access access, String ofOwner) {
+  private static @Nullable List<String> acl(Access access, Set<Privilege> possible) {
     if (access.grants().isEmpty()) {
       return null;
     }
-    List<String> items =
-        new ArrayList<>(List.of(access.owner() + "=" + ofOwner + "/" + access.owner()));
-    access
-        .grants()
-        .forEach(
-            (role, privileges) ->
-                items.add(
-                    "%s=%s/%s"
-                        .formatted(
-                            role.equals(Access.PUBLIC) ? "" : role,
-                            privileges.stream().sorted().map(ACL_LETTERS::get).collect(joining()),
-                            access.owner())));
-    return items;
+    return access.withOwnersGrant(possible).entrySet().stream()
+        .map(
+            grant ->
+                "%s=%s/%s"
+                    .formatted(
+                        grant.getKey().equals(Access.PUBLIC) ? "" : grant.getKey(),
+                        String.join(
+                            "", Maps.filterKeys(ACL_LETTERS, grant.getValue()::contains).values()),
+                        access.owner()))
+        .toList();
   }
 
   private static List<Attribute> attributes(Scope scope) {
@@ -179,8 +192,7 @@ final class PgRelations {
   }
 
   private static BuiltInTable<RelationInfo> views() {
-    return BuiltInTable.inPgCatalog(
-            "pg_views", scope -> RelationInfo.where(scope, RelationInfo::isView))
+    return BuiltInTable.inPgCatalog("pg_views", RelationInfo::views)
         .name("schemaname", RelationInfo::schema)
         .name("viewname", RelationInfo::simpleName)
         .name("viewowner", relation -> relation.access().owner())

@@ -64,6 +64,7 @@ final class PgServerTables {
                     .toList())
         .oid("roleid", membership -> Oids.role(membership.role()))
         .oid("member", membership -> Oids.role(membership.member()))
+        .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "grantor")
         .constant(SqlType.BOOLEAN, false, "admin_option");
   }
 

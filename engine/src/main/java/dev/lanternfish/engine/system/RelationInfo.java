@@ -16,7 +16,6 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +48,10 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   static List<RelationInfo> where(Scope scope, Predicate<RelationInfo> condition) {
     return all(scope).stream().filter(condition).toList();
+  }
+
+  static List<RelationInfo> views(Scope scope) {
+    return where(scope, RelationInfo::isView);
   }
 
   /** The relations that a bare name finds. */
@@ -94,8 +97,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   /** What the statement's user may do with it. */
   List<String> privileges() {
     Principal user = scope.principal();
-    return EnumSet.range(AccessStatement.Privilege.SELECT, AccessStatement.Privilege.TRUNCATE)
-        .stream()
+    return Access.ON_RELATIONS.stream()
         .filter(each -> user.may(each, access()))
         .map(Enum::name)
         .toList();
@@ -111,6 +113,25 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   @Nullable String viewSql() {
     return entry != null && entry.body() instanceof RelationEntry.View view ? view.sql() : null;
+  }
+
+  /** The tables and views, other than built-in ones, that this view names. */
+  List<RelationInfo> reads() {
+    return entry != null && entry.body() instanceof RelationEntry.View view
+        ? view.reads(scope.catalog()).stream()
+            .map(read -> new RelationInfo(scope, read.qualifiedName(), read))
+            .toList()
+        : List.of();
+  }
+
+  /** Such as {@code partitioning=month("at")}, or null if it has none. */
+  @Nullable List<String> options() {
+    Map<String, String> options = stored().map(Table::options).orElse(Map.of());
+    return options.isEmpty()
+        ? null
+        : options.entrySet().stream()
+            .map(option -> option.getKey() + "=" + option.getValue())
+            .toList();
   }
 
   Map<String, String> comments() {
