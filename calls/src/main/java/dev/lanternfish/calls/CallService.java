@@ -10,7 +10,6 @@ import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.cluster.Cluster;
-import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
@@ -25,14 +24,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +89,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
       var limits =
           new AnswerStore.Limits(config.answerMemoryBytes(), uploadBytes, config.answerDiskBytes());
       AnswerStore kept =
-          new AnswerStore(config.directory(), limits, store, loop, flusher, this::ownedShards);
+          new AnswerStore(
+              config.directory(), limits, store, loop, flusher, rpc, cluster.membership());
       answers = kept;
       owner =
           new Owner(
@@ -154,19 +152,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public long bufferedBytes() {
     return owner == null ? 0 : owner.bufferedBytes();
-  }
-
-  private BitSet ownedShards(String gateway) {
-    BitSet shards = new BitSet();
-    cluster
-        .membership()
-        .deal(gateway)
-        .ifPresent(
-            deal ->
-                IntStream.range(0, Deal.SHARDS)
-                    .filter(shard -> deal.owner(shard).equals(rpc.self()))
-                    .forEach(shards::set));
-    return shards;
   }
 
   private void dealsChanged() {

@@ -20,7 +20,6 @@ import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
-import dev.lanternfish.store.InMemoryStore;
 import io.airlift.slice.Slices;
 import java.net.URI;
 import java.nio.file.Path;
@@ -47,7 +46,7 @@ abstract class CallsFixture {
   final FakeModel service = FakeModel.start(Map.of("median", "2ms", "tail_share", 0, "quota", 0));
   final FakeModelClient gateway = service.client();
   final FakeControlPlane control = new FakeControlPlane();
-  final InMemoryStore store = new InMemoryStore();
+  final FaultyStore store = new FaultyStore();
   final List<Node> workers = new ArrayList<>();
   private final Transport transport = new Transport("test", 2);
   private final List<Statement> statements = new ArrayList<>();

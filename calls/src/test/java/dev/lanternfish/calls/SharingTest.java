@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,23 @@ class SharingTest extends CallsFixture {
     }
 
     assertThat(gateway.stats().arrivals).isEqualTo(40);
+  }
+
+  @Test
+  void newOwnersBorrowWhatTheyHaveNotLoadedYet() {
+    run(NO_HEDGING, summarize(), TEXTS);
+    store.listingsAllowed = new CompletableFuture<>();
+    try {
+      startWorker("new-1");
+      Statement job = new Statement("job", true, NO_HEDGING, 0);
+      assertAnswered(TEXTS, job.askAll(summarize(), TEXTS));
+      startWorker("new-2");
+      assertAnswered(TEXTS, job.askAll(summarize(), TEXTS));
+
+      assertThat(gateway.stats().arrivals).isEqualTo(300);
+    } finally {
+      store.listingsAllowed.complete(null);
+    }
   }
 
   @Test

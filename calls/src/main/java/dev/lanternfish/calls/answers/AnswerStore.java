@@ -2,8 +2,11 @@ package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.ObjectStore;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -13,13 +16,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -54,7 +58,8 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private final ObjectStore store;
   private final EventLoop loop;
   private final Flusher flusher;
-  private final Function<String, BitSet> ownedShards;
+  private final Rpc rpc;
+  private final Membership membership;
   private final LocalAnswers local;
   private final SegmentWriter writer;
   private final ExecutorService disk = Executors.newSingleThreadExecutor(threads("answers"));
@@ -65,18 +70,20 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private List<Lookup> lookups = new ArrayList<>();
   private List<byte[]> lookupKeys = new ArrayList<>();
 
-  /** {@code ownedShards} gives this node's shards in a gateway's deal. */
+  /** Registers its handlers. */
   public AnswerStore(
       Path directory,
       Limits limits,
       ObjectStore store,
       EventLoop loop,
       Flusher flusher,
-      Function<String, BitSet> ownedShards) {
+      Rpc rpc,
+      Membership membership) {
     this.store = store;
     this.loop = loop;
     this.flusher = flusher;
-    this.ownedShards = ownedShards;
+    this.rpc = rpc;
+    this.membership = membership;
     try {
       local = LocalAnswers.open(directory, limits.nativeBytes(), limits.diskBytes());
     } catch (IOException | RocksDBException e) {
@@ -88,10 +95,17 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
     background.scheduleWithFixedDelay(
         this::keepUnderCap, CAP_CHECK_SECONDS, CAP_CHECK_SECONDS, TimeUnit.SECONDS);
     background.scheduleWithFixedDelay(this::expire, 1, EXPIRY_HOURS, TimeUnit.HOURS);
+    rpc.handle(
+        Loans.OFFER,
+        (_, offer) ->
+            CompletableFuture.runAsync(
+                () -> gate(offer.shelf()).offered(offer.lendersByShard()), loop));
+    rpc.handleBlocking(
+        Loans.BORROW, (_, wanted) -> new Loans.Found(local.get(wanted.shelf(), wanted.keys())));
   }
 
   public void lookUp(Shelf shelf, Lookup lookup) {
-    gates.computeIfAbsent(shelf, this::gate).pass(lookup);
+    gate(shelf).pass(lookup);
   }
 
   public void put(Shelf shelf, CallKey key, Stored stored) {
@@ -106,7 +120,11 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   /** Completes once the shelf's answers are off this node's disk. */
   public CompletableFuture<Void> erase(Shelf shelf) {
     flush();
-    gates.keySet().removeIf(known -> known.id() == shelf.id());
+    for (Shelf known : List.copyOf(gates.keySet())) {
+      if (known.id() == shelf.id() && gates.remove(known) instanceof ShelfGate gate) {
+        gate.close();
+      }
+    }
     return CompletableFuture.runAsync(() -> {}, disk)
         .thenRunAsync(
             () -> {
@@ -122,12 +140,26 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   }
 
   private ShelfGate gate(Shelf shelf) {
+    return gates.computeIfAbsent(shelf, this::newGate);
+  }
+
+  private ShelfGate newGate(Shelf shelf) {
+    Supplier<Optional<Deal>> deal = () -> membership.deal(shelf.gateway());
     return new ShelfGate(
         loop,
         ShelfGate.ROUND,
-        () -> ownedShards.apply(shelf.gateway()),
+        () -> deal.get().map(this::ownedShards).orElseGet(BitSet::new),
         new SegmentLoader(store, local, shelf),
+        new Loans(rpc, loop, flusher, shelf, deal),
         lookup -> enqueue(shelf, lookup));
+  }
+
+  private BitSet ownedShards(Deal deal) {
+    BitSet shards = new BitSet();
+    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+      shards.set(shard, deal.owner(shard).equals(rpc.self()));
+    }
+    return shards;
   }
 
   private void enqueue(Shelf shelf, Lookup lookup) {

@@ -123,6 +123,10 @@ final class LocalAnswers implements AutoCloseable {
     return key.write(prefix(shelf, ANSWER, CallKey.BYTES)).array();
   }
 
+  List<@Nullable Stored> get(Shelf shelf, List<CallKey> keys) {
+    return get(keys.stream().map(key -> key(shelf, key)).toList());
+  }
+
   List<@Nullable Stored> get(List<byte[]> keys) {
     List<@Nullable Stored> found = new ArrayList<>(keys.size());
     for (byte[] value :

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
+import com.google.common.base.Joiner;
+import com.google.common.io.BaseEncoding;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.core.SqlException;
@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,29 +31,50 @@ final class Segment {
   /** Reading through a gap this small is quicker than another request. */
   private static final int BRIDGED_BYTES = 256 << 10;
 
-  /** Names sort by age, and say when the last answer in the file expires. */
-  record Name(long createdAtMillis, long expiresAtMillis, long nonce) {
+  /**
+   * Names sort by age. They say when the last answer in the file expires and which shards it has,
+   * so that a listing is enough to pass over most files.
+   *
+   * @param shards a bit for each shard, folded so that the name fits a file system's 255 bytes
+   */
+  record Name(long createdAtMillis, long expiresAtMillis, long nonce, BitSet shards) {
+    private static final int SHARD_BITS = 512;
+    private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
+    private static final Pattern FORM =
+        Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([\\w-]*)");
+    private static final long NONCES = 1_000_000_000_000_000_000L;
+
     static Name of(List<Entry> entries) {
+      BitSet shards = new BitSet();
+      entries.forEach(entry -> shards.set(entry.key().shard() % SHARD_BITS));
       return new Name(
           entries.stream().mapToLong(entry -> entry.stored().storedAtMillis()).max().orElse(0),
           entries.stream().mapToLong(entry -> entry.stored().expiresAtMillis()).max().orElse(0),
-          ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+          ThreadLocalRandom.current().nextLong(NONCES),
+          shards);
     }
 
     static Optional<Name> parse(String key) {
-      List<Long> parts =
-          Splitter.on('-')
-              .splitToStream(key.substring(key.lastIndexOf('/') + 1))
-              .map(Longs::tryParse)
-              .toList();
-      return parts.size() == 3 && !parts.contains(null)
-          ? Optional.of(new Name(parts.get(0), parts.get(1), parts.get(2)))
-          : Optional.empty();
+      Matcher parts = FORM.matcher(key);
+      if (!parts.matches() || !BITS.canDecode(parts.group(4))) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new Name(
+              Long.parseLong(parts.group(1)),
+              Long.parseLong(parts.group(2)),
+              Long.parseLong(parts.group(3)),
+              BitSet.valueOf(BITS.decode(parts.group(4)))));
+    }
+
+    boolean mayHoldAny(BitSet wanted) {
+      return wanted.stream().anyMatch(shard -> shards.get(shard % SHARD_BITS));
     }
 
     @Override
     public String toString() {
-      return createdAtMillis + "-" + expiresAtMillis + "-" + nonce;
+      return Joiner.on('-')
+          .join(createdAtMillis, expiresAtMillis, nonce, BITS.encode(shards.toByteArray()));
     }
   }
 

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentLoader implements ShelfGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
+  private static final int ENTRIES_PER_PUT = 4096;
   private static final long BYTES_AT_ONCE = 8 << 20;
 
   /**
@@ -61,13 +64,14 @@ final class SegmentLoader implements ShelfGate.Loader {
     }
   }
 
-  /** The oldest first, so that a newer answer to the same request wins. */
+  /** The oldest first, which is the order in which a replay asks. */
   private boolean loadListed(BitSet shards) {
     long now = System.currentTimeMillis();
     List<Segment.Name> names =
         store.list(shelf.prefix()).stream()
             .flatMap(file -> Segment.Name.parse(file.key()).stream())
             .filter(name -> name.expiresAtMillis() > now)
+            .filter(name -> name.mayHoldAny(shards))
             .filter(name -> !missing(shards, local.taken(shelf, name)).isEmpty())
             .toList();
     segmentsLeft.set(names.size());
@@ -112,12 +116,25 @@ final class SegmentLoader implements ShelfGate.Loader {
   }
 
   private void keep(Read read) {
-    local.put(read.entries());
+    Lists.partition(read.entries(), ENTRIES_PER_PUT).forEach(this::keepUnlessOlder);
     Segment.Name name = read.selection().name();
     BitSet taken = local.taken(shelf, name);
     taken.or(read.selection().exhausted());
     local.noteTaken(shelf, name, taken);
     segmentsLeft.decrementAndGet();
+  }
+
+  /** A statement may have paid for a fresher answer while the load was under way. */
+  private void keepUnlessOlder(List<Entry> entries) {
+    List<@Nullable Stored> kept = local.get(shelf, Lists.transform(entries, Entry::key));
+    local.put(
+        IntStream.range(0, entries.size())
+            .filter(
+                i ->
+                    !(kept.get(i) instanceof Stored had)
+                        || had.storedAtMillis() < entries.get(i).stored().storedAtMillis())
+            .mapToObj(entries::get)
+            .toList());
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

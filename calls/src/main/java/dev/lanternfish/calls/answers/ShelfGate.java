@@ -1,19 +1,29 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.net.Peer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a shelf's look-ups while their shard is loaded from the store. A large statement waits
- * while the load makes progress, since loading is many times faster than paying again. A small one
- * waits only for a short load, since its misses cost little and someone is watching it.
+ * Holds a shelf's look-ups while their shard is loaded from the store. Only a shard that this node
+ * owns stays loaded. Another node may be adding to any other, so each look-up there waits for a
+ * load that starts after it came.
+ *
+ * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
+ * waits while the load makes progress, since loading is many times faster than paying again. A
+ * small one waits only for a short load, since its misses cost little and someone is watching it.
  */
 final class ShelfGate {
   static final Duration ROUND = Duration.ofMillis(250);
@@ -22,8 +32,11 @@ final class ShelfGate {
   static final int MOST_ROUNDS_WITHOUT_PROGRESS = 40;
   private static final int MOST_ROUNDS = 1200;
 
-  /** By then a shard's last owner has copied out the answers that it was still waiting for. */
-  private static final long CATCH_UP_SECONDS = 3;
+  /**
+   * After a change, other nodes go on storing answers of this one's shards: those that they were
+   * about to copy out, those of askers that still route around it, and their stragglers.
+   */
+  private static final List<Integer> CATCH_UP_SECONDS = List.of(3, 10, 60);
 
   interface Loader {
     CompletableFuture<Void> load(BitSet shards);
@@ -32,92 +45,212 @@ final class ShelfGate {
     int segmentsLeft();
   }
 
+  /** The nodes that have on their disks the shards that this one lacks. */
+  interface Lenders {
+    void accept(Map<Integer, Peer> lendersByShard);
+
+    boolean cover(int shard);
+
+    void borrow(Lookup lookup, Runnable ifLenderIsGone);
+
+    void release(BitSet shards);
+
+    /** Tells the owners of the shards that this node has lost where to borrow them. */
+    void handOver(BitSet loaded);
+  }
+
+  /** The load in progress. */
+  private static final class Load {
+    /** Those among its shards that this node has owned since it began. */
+    final BitSet owned;
+
+    final CompletableFuture<Void> done;
+
+    /** The look-ups that came before it began. */
+    List<Lookup> earlier;
+
+    int rounds;
+    int roundsWithoutProgress;
+    int segmentsLeft;
+    boolean smallOnesPass;
+
+    Load(BitSet owned, CompletableFuture<Void> done, List<Lookup> earlier) {
+      this.owned = owned;
+      this.done = done;
+      this.earlier = earlier;
+    }
+  }
+
   private final EventLoop loop;
   private final Duration round;
   private final Supplier<BitSet> owned;
   private final Loader loader;
-  private final Consumer<AnswerStore.Lookup> next;
+  private final Lenders lenders;
+  private final Consumer<Lookup> next;
   private final BitSet loaded = new BitSet();
-  private List<AnswerStore.Lookup> held = new ArrayList<>();
-  private boolean loading;
-  private boolean smallOnesPass;
-  private int rounds;
-  private int roundsWithoutProgress;
-  private int segmentsLeft;
+  private final List<Future<?>> catchUps = new ArrayList<>();
+  private List<Lookup> held = new ArrayList<>();
+  private @Nullable Load load;
 
   ShelfGate(
       EventLoop loop,
       Duration round,
       Supplier<BitSet> owned,
       Loader loader,
-      Consumer<AnswerStore.Lookup> next) {
+      Lenders lenders,
+      Consumer<Lookup> next) {
     this.loop = loop;
     this.round = round;
     this.owned = owned;
     this.loader = loader;
+    this.lenders = lenders;
     this.next = next;
   }
 
-  void pass(AnswerStore.Lookup lookup) {
-    if (loaded.get(lookup.key().shard()) || (smallOnesPass && !lookup.isOneOfMany())) {
+  void pass(Lookup lookup) {
+    if (!tryPass(lookup)) {
+      held.add(lookup);
+      if (load == null && held.size() == 1) {
+        loop.execute(this::startLoad);
+      }
+    }
+  }
+
+  private boolean tryPass(Lookup lookup) {
+    int shard = lookup.key().shard();
+    if (loaded.get(shard)) {
       next.accept(lookup);
-      return;
+    } else if (load != null && load.rounds > 0 && lenders.cover(shard)) {
+      next.accept(new Borrowing(lookup));
+    } else if (load != null && load.smallOnesPass && !lookup.isOneOfMany()) {
+      next.accept(lookup);
+    } else {
+      return false;
     }
-    held.add(lookup);
-    if (!loading) {
-      loading = true;
-      loop.execute(this::load);
-    }
+    return true;
   }
 
-  /** Another node will add to the shards that this one does not own. */
+  void offered(Map<Integer, Peer> lendersByShard) {
+    lenders.accept(lendersByShard);
+    lenders.release(loaded);
+  }
+
   void dealChanged() {
-    loaded.and(owned.get());
+    BitSet now = owned.get();
+    lenders.handOver(loaded);
+    loaded.and(now);
+    if (load != null) {
+      load.owned.and(now);
+    }
+    catchUpLater();
   }
 
-  private void load() {
-    BitSet shards = SegmentLoader.missing(owned.get(), loaded);
+  private void startLoad() {
+    BitSet wanted = SegmentLoader.missing(owned.get(), loaded);
+    BitSet shards = (BitSet) wanted.clone();
     held.forEach(lookup -> shards.set(lookup.key().shard()));
-    awaitRound(shards, loader.load(shards));
+    load = new Load(wanted, loader.load(shards), held);
+    held = new ArrayList<>();
+    awaitRound(load);
   }
 
-  private void awaitRound(BitSet shards, CompletableFuture<Void> load) {
-    load.copy()
+  private void awaitRound(Load current) {
+    current
+        .done
+        .copy()
         .completeOnTimeout(null, round.toNanos(), TimeUnit.NANOSECONDS)
-        .whenCompleteAsync((_, _) -> endRound(shards, load), loop);
+        .whenCompleteAsync((_, _) -> endRound(current), loop);
   }
 
-  private void endRound(BitSet shards, CompletableFuture<Void> load) {
+  private void endRound(Load current) {
     int left = loader.segmentsLeft();
-    rounds++;
-    roundsWithoutProgress = left == segmentsLeft ? roundsWithoutProgress + 1 : 0;
-    segmentsLeft = left;
-    if (load.isDone()
-        || roundsWithoutProgress == MOST_ROUNDS_WITHOUT_PROGRESS
-        || rounds == MOST_ROUNDS) {
-      open(shards);
+    current.rounds++;
+    current.roundsWithoutProgress =
+        left == current.segmentsLeft ? current.roundsWithoutProgress + 1 : 0;
+    current.segmentsLeft = left;
+    current.smallOnesPass |=
+        left > SEGMENTS_IN_A_SHORT_LOAD || current.rounds >= MOST_ROUNDS_IF_SMALL;
+    if (current.done.isDone()) {
+      finish(current);
       return;
     }
-    awaitRound(shards, load);
-    if (!smallOnesPass && (left > SEGMENTS_IN_A_SHORT_LOAD || rounds == MOST_ROUNDS_IF_SMALL)) {
-      smallOnesPass = true;
-      passHeld();
+    current.earlier = unpassed(current.earlier);
+    held = unpassed(held);
+    boolean hopeless =
+        current.roundsWithoutProgress >= MOST_ROUNDS_WITHOUT_PROGRESS
+            || current.rounds >= MOST_ROUNDS;
+    if (hopeless && !(current.earlier.isEmpty() && held.isEmpty())) {
+      finish(current);
+    } else {
+      awaitRound(current);
     }
   }
 
-  private void passHeld() {
-    List<AnswerStore.Lookup> waiting = held;
-    held = new ArrayList<>();
-    waiting.forEach(this::pass);
+  private List<Lookup> unpassed(List<Lookup> lookups) {
+    List<Lookup> left = new ArrayList<>();
+    for (Lookup lookup : lookups) {
+      if (!tryPass(lookup)) {
+        left.add(lookup);
+      }
+    }
+    return left;
   }
 
-  private void open(BitSet shards) {
-    loaded.or(shards);
-    loading = false;
-    smallOnesPass = false;
-    rounds = 0;
-    roundsWithoutProgress = 0;
-    passHeld();
-    loop.schedule(() -> loader.load(shards), CATCH_UP_SECONDS, TimeUnit.SECONDS);
+  private void finish(Load current) {
+    load = null;
+    loaded.or(current.owned);
+    lenders.release(loaded);
+    current.earlier.forEach(next);
+    List<Lookup> later = held;
+    held = new ArrayList<>();
+    later.forEach(this::pass);
+    catchUpLater();
+  }
+
+  private void catchUpLater() {
+    close();
+    for (int seconds : CATCH_UP_SECONDS) {
+      catchUps.add(loop.schedule(this::catchUp, seconds, TimeUnit.SECONDS));
+    }
+  }
+
+  private void catchUp() {
+    if (!loaded.isEmpty()) {
+      loader.load((BitSet) loaded.clone());
+    }
+  }
+
+  /** Starts no more loads of its own accord. */
+  void close() {
+    catchUps.forEach(due -> due.cancel(false));
+    catchUps.clear();
+  }
+
+  /** Looks on this node's disk first, which has the newest answers. */
+  private final class Borrowing implements Lookup {
+    private final Lookup lookup;
+
+    Borrowing(Lookup lookup) {
+      this.lookup = lookup;
+    }
+
+    @Override
+    public CallKey key() {
+      return lookup.key();
+    }
+
+    @Override
+    public boolean isOneOfMany() {
+      return lookup.isOneOfMany();
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (stored == null) {
+        lenders.borrow(lookup, () -> pass(lookup));
+      } else {
+        lookup.found(stored);
+      }
+    }
   }
 }

@@ -2,9 +2,8 @@ package dev.lanternfish.calls.answers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.calls.FaultyStore;
 import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.store.InMemoryStore;
-import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +22,7 @@ class AnswersTest {
   private static final long DAY = 86_400_000;
 
   private final Random random = new Random(1);
-  private final WatchedStore store = new WatchedStore();
+  private final FaultyStore store = new FaultyStore();
   private LocalAnswers first;
   private LocalAnswers second;
   private SegmentWriter writer;
@@ -48,16 +47,40 @@ class AnswersTest {
     IntStream.of(0, 3, 700, 1023).forEach(shards::set);
 
     load(second, shards);
-    int openedOnce = store.opened;
+    int openedOnce = store.opened.get();
     load(second, shards);
     load(first, shards);
 
     assertThat(kept(second, entries))
         .isNotEmpty()
         .isEqualTo(entries.stream().filter(entry -> shards.get(entry.key().shard())).toList());
-    assertThat(store.opened).isEqualTo(openedOnce);
+    assertThat(store.opened).hasValue(openedOnce);
     load(second, Segment.allShards());
     assertThat(kept(second, entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void aSegmentOfOtherShardsIsNotOpened() {
+    upload(
+        entries(5000, NOW, NOW + DAY).stream().filter(entry -> entry.key().shard() == 5).toList());
+    BitSet shards = new BitSet();
+    shards.set(6, 100);
+
+    load(second, shards);
+
+    assertThat(store.opened).hasValue(0);
+  }
+
+  @Test
+  void aLoadDoesNotReplaceAFresherAnswer() {
+    Entry old = upload(entries(1, NOW, NOW + DAY)).getFirst();
+    List<Entry> fresh =
+        List.of(new Entry(SHELF, old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1])));
+    second.put(fresh);
+
+    load(second, Segment.allShards());
+
+    assertThat(kept(second, fresh)).isEqualTo(fresh);
   }
 
   @Test
@@ -78,9 +101,9 @@ class AnswersTest {
 
   @Test
   void answersWaitForAStoreThatIsDown() {
-    store.down = true;
+    store.refusesWrites = true;
     List<Entry> entries = upload(entries(10, NOW, NOW + DAY));
-    store.down = false;
+    store.refusesWrites = false;
     writer.upload();
 
     load(second, Segment.allShards());
@@ -150,24 +173,5 @@ class AnswersTest {
                         instanceof Stored found
                     && Arrays.equals(found.encode(), entry.stored().encode()))
         .toList();
-  }
-
-  private static final class WatchedStore extends InMemoryStore {
-    volatile boolean down;
-    volatile int opened;
-
-    @Override
-    public void put(String key, byte[] content) {
-      if (down) {
-        throw StoreException.unclear("the store is down", null);
-      }
-      super.put(key, content);
-    }
-
-    @Override
-    public synchronized Reader open(String key) {
-      opened++;
-      return super.open(key);
-    }
   }
 }

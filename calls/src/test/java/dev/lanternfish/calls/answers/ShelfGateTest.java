@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Transport;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AutoClose;
@@ -26,6 +29,7 @@ class ShelfGateTest {
   }
 
   @AutoClose private final Transport transport = new Transport("test", 1);
+  private final EventLoop loop = transport.group().next();
   private final Map<AnswerStore.Lookup, Integer> passedInRound = new ConcurrentHashMap<>();
   private final AtomicInteger round = new AtomicInteger();
 
@@ -42,6 +46,34 @@ class ShelfGateTest {
     assertThat(passedInRound).containsEntry(SMALL, ShelfGate.MOST_ROUNDS_IF_SMALL);
   }
 
+  /** Its owner went on storing answers after the first look-up, and has now died. */
+  @Test
+  void aShardThatWasOnlyVisitedIsLoadedAgain() {
+    List<BitSet> loads = new CopyOnWriteArrayList<>();
+    ShelfGate gate =
+        gate(
+            new BitSet(),
+            new ShelfGate.Loader() {
+              @Override
+              public CompletableFuture<Void> load(BitSet shards) {
+                loads.add(shards);
+                return CompletableFuture.completedFuture(null);
+              }
+
+              @Override
+              public int segmentsLeft() {
+                return 0;
+              }
+            });
+
+    for (int visit = 0; visit < 2; visit++) {
+      loop.execute(() -> gate.pass(LARGE));
+      await().until(() -> passedInRound.remove(LARGE) != null);
+    }
+
+    assertThat(loads).hasSize(2).allMatch(shards -> shards.get(LARGE.key().shard()));
+  }
+
   private void holdBehind(IntUnaryOperator segmentsLeftInRound) {
     ShelfGate.Loader endless =
         new ShelfGate.Loader() {
@@ -55,14 +87,39 @@ class ShelfGateTest {
             return segmentsLeftInRound.applyAsInt(round.incrementAndGet());
           }
         };
-    ShelfGate gate =
-        new ShelfGate(
-            transport.group().next(),
-            Duration.ofMillis(1),
-            Segment::allShards,
-            endless,
-            lookup -> passedInRound.put(lookup, round.get()));
-    transport.group().execute(() -> List.of(LARGE, SMALL).forEach(gate::pass));
+    ShelfGate gate = gate(Segment.allShards(), endless);
+    loop.execute(() -> List.of(LARGE, SMALL).forEach(gate::pass));
     await().until(() -> passedInRound.size() == 2);
+  }
+
+  private ShelfGate gate(BitSet owned, ShelfGate.Loader loader) {
+    return new ShelfGate(
+        loop,
+        Duration.ofMillis(1),
+        () -> owned,
+        loader,
+        new NoLenders(),
+        lookup -> passedInRound.put(lookup, round.get()));
+  }
+
+  private static final class NoLenders implements ShelfGate.Lenders {
+    @Override
+    public void accept(Map<Integer, Peer> lendersByShard) {}
+
+    @Override
+    public boolean cover(int shard) {
+      return false;
+    }
+
+    @Override
+    public void borrow(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public void release(BitSet shards) {}
+
+    @Override
+    public void handOver(BitSet loaded) {}
   }
 }

@@ -1,0 +1,131 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shelf's loans. A worker that loses a shard still has its answers on disk, and offers them to
+ * the new owner, which can then serve the shard while it is loading.
+ */
+final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final int KEYS_PER_REQUEST = 128;
+
+  static final Method<Offer, Void> OFFER =
+      new Method<>("answers.offer", Offer.class, Void.class, PATIENCE);
+  static final Method<Keys, Found> BORROW =
+      new Method<>("answers.borrow", Keys.class, Found.class, PATIENCE);
+
+  record Offer(Shelf shelf, Map<Integer, Peer> lendersByShard) {}
+
+  record Keys(Shelf shelf, List<CallKey> keys) {}
+
+  record Found(List<@Nullable Stored> answers) {}
+
+  private record Borrower(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {}
+
+  private final Rpc rpc;
+  private final EventLoop loop;
+  private final Flusher flusher;
+  private final Shelf shelf;
+  private final Supplier<Optional<Deal>> deal;
+  private final Map<Integer, Peer> lenders = new HashMap<>();
+  private Map<Peer, List<Borrower>> unsent = new HashMap<>();
+
+  Loans(Rpc rpc, EventLoop loop, Flusher flusher, Shelf shelf, Supplier<Optional<Deal>> deal) {
+    this.rpc = rpc;
+    this.loop = loop;
+    this.flusher = flusher;
+    this.shelf = shelf;
+    this.deal = deal;
+  }
+
+  @Override
+  public void accept(Map<Integer, Peer> lendersByShard) {
+    lenders.putAll(lendersByShard);
+  }
+
+  @Override
+  public boolean cover(int shard) {
+    return lenders.containsKey(shard);
+  }
+
+  @Override
+  public void release(BitSet shards) {
+    lenders.keySet().removeIf(shards::get);
+  }
+
+  /** A shard that moves on before it was loaded takes its lender with it. */
+  @Override
+  public void handOver(BitSet loaded) {
+    Deal current = deal.get().orElse(null);
+    if (current == null) {
+      return;
+    }
+    Map<Peer, Map<Integer, Peer>> offers = new HashMap<>();
+    for (int shard = 0; shard < Deal.SHARDS; shard++) {
+      Peer owner = current.owner(shard);
+      if (!owner.equals(rpc.self())) {
+        Peer borrowedFrom = lenders.remove(shard);
+        Peer lender = loaded.get(shard) ? rpc.self() : borrowedFrom;
+        if (lender != null) {
+          offers.computeIfAbsent(owner, _ -> new HashMap<>()).put(shard, lender);
+        }
+      }
+    }
+    offers.forEach((owner, byShard) -> rpc.call(owner, OFFER, new Offer(shelf, byShard)));
+  }
+
+  @Override
+  public void borrow(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {
+    Peer lender = lenders.get(lookup.key().shard());
+    if (lender == null) {
+      ifLenderIsGone.run();
+      return;
+    }
+    unsent
+        .computeIfAbsent(lender, _ -> new ArrayList<>())
+        .add(new Borrower(lookup, ifLenderIsGone));
+    flusher.soon(this);
+  }
+
+  @Override
+  public void flush() {
+    Map<Peer, List<Borrower>> due = unsent;
+    unsent = new HashMap<>();
+    due.forEach(
+        (lender, all) -> Lists.partition(all, KEYS_PER_REQUEST).forEach(some -> ask(lender, some)));
+  }
+
+  private void ask(Peer lender, List<Borrower> borrowers) {
+    List<CallKey> keys = borrowers.stream().map(borrower -> borrower.lookup.key()).toList();
+    rpc.call(lender, BORROW, new Keys(shelf, keys))
+        .whenCompleteAsync(
+            (found, failure) -> {
+              if (failure != null) {
+                lenders.values().removeIf(lender::equals);
+                borrowers.forEach(borrower -> borrower.ifLenderIsGone.run());
+                return;
+              }
+              for (int i = 0; i < borrowers.size(); i++) {
+                borrowers.get(i).lookup.found(found.answers.get(i));
+              }
+            },
+            loop);
+  }
+}
