@@ -13,3 +13,6 @@ CREATE TABLE notes AS SELECT n AS id, (n + 2) / 3 AS ticket, 'note ' || n AS bod
 
 CREATE TABLE teams (id int, name text, topic text);
 INSERT INTO teams VALUES (1, 'core', 'bug'), (2, 'money', 'billing'), (42, 'idle', 'none');
+
+-- Too many to compare an answer with one by one. The first two are the labels.
+CREATE TABLE topics AS SELECT n, coalesce((ARRAY['bug', 'billing'])[n], 'topic ' || n) AS topic FROM generate_series(1, 200000) n;

@@ -47,6 +47,15 @@ public interface Operator extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Hears how many more rows a LIMIT further on lacks from it, and returns how many more input rows
+   * that takes at least. It is asked after a turn in which no page moved, when every row put out so
+   * far has had its effect. {@code Long.MAX_VALUE} means all.
+   */
+  default long pace(long lackingRows) {
+    return lackingRows;
+  }
+
   /** Called once, finished or not. Its reservations and spill files are freed for it afterwards. */
   @Override
   default void close() {}

@@ -6,6 +6,7 @@ import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.operators.aggregate.Aggregation;
 import dev.lanternfish.operators.join.HashJoin;
+import dev.lanternfish.operators.sort.RunSorter;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.sort.TopRows;
 import dev.lanternfish.operators.stage.Stage;
@@ -17,6 +18,7 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.Window;
+import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,12 +27,15 @@ import java.util.stream.IntStream;
  * Maps the plan nodes that hold rows to their operators, and deals the rows among a task's drivers.
  */
 public final class HoldingOperators implements OperatorPlanner {
+  private final IdentityHashMap<PlanNode, HashJoin> joins = new IdentityHashMap<>();
+
   @Override
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
     return Optional.ofNullable(
         switch (node) {
           case Aggregate aggregate -> aggregate(aggregate, planner);
           case Join join -> join(join, planner);
+          case Sort sort when sort.presorted() > 0 -> sortRuns(sort, planner);
           case Sort sort ->
               planner.merge(
                   then(
@@ -73,12 +78,21 @@ public final class HoldingOperators implements OperatorPlanner {
         context -> new Aggregation(node, context));
   }
 
-  private static Pipeline join(Join node, TaskPlanner planner) {
+  private Pipeline join(Join node, TaskPlanner planner) {
     Pipeline right = planner.gather(planner.plan(node.right()));
     Pipeline left = planner.plan(node.left());
     HashJoin join = new HashJoin(node, left.drivers());
+    joins.put(node, join);
     planner.end(right.then(Pipeline.HOLDING_BYTES, join::builder));
     return left.then(Pipeline.HOLDING_BYTES, join::prober);
+  }
+
+  private Pipeline sortRuns(Sort sort, TaskPlanner planner) {
+    Pipeline input = planner.plan(sort.input());
+    HashJoin join = joins.get(sort.input());
+    return input.then(
+        Pipeline.HOLDING_BYTES,
+        context -> RunSorter.operator(sort, () -> join != null && join.hasSpilled(), context));
   }
 
   private static Pipeline topK(TopK node, TaskPlanner planner) {

@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  *     but those after the last one that drops rows stay there.
  * @param keepOrder whether rows must leave in the order they came, and not as their answers do.
  *     Then the fragment has a single task.
- * @param limit {@link Limit#ALL}, or how many rows a {@link Limit} above will take. Then the
+ * @param limit {@link Limit#ALL}, or how many rows a {@link Limit} just above will take. Then the
  *     fragment has a single task, which starts on a row only while accepted and undecided rows
  *     together are fewer than the limit plus the slack that the LIMIT promise allows.
  */
 public record ModelCall(
-    PlanNode input, List<Step> steps, List<Integer> outputs, boolean keepOrder, long limit)
+    PlanNode input,
+    List<Step> steps,
+    List<Integer> outputs,
+    boolean keepOrder,
+    long limit,
+    Pace pace)
     implements PlanNode {
   /**
    * Calls that go out together.

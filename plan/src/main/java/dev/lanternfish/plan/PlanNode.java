@@ -13,7 +13,9 @@ import java.util.stream.Stream;
 public sealed interface PlanNode
     permits Aggregate,
         Filter,
+        FirstMatch,
         Generate,
+        GroupGate,
         GroupingSets,
         Join,
         Limit,
@@ -30,6 +32,16 @@ public sealed interface PlanNode
   List<SqlType> types();
 
   List<PlanNode> inputs();
+
+  /** Whether its rows come, in one driver, from a node that a LIMIT above paces. */
+  default boolean isPaced() {
+    return switch (this) {
+      case FirstMatch match -> match.pace() != Pace.NONE;
+      case ModelCall call -> call.pace() != Pace.NONE || call.input().isPaced();
+      case Filter _, Project _, Generate _, Join _, Sort _ -> inputs().getFirst().isPaced();
+      default -> false;
+    };
+  }
 
   /** This node and all below it in the same fragment, parents first. */
   default Stream<PlanNode> descendants() {

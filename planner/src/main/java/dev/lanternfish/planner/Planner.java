@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.StatisticsSource;
@@ -125,7 +126,8 @@ public final class Planner {
         rel -> DeferCalls.apply(rel, readInPart, estimator),
         PushDownFilters::apply,
         prune,
-        LiftCalls::apply);
+        LiftCalls::apply,
+        new PaceCalls(estimator)::apply);
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

@@ -15,6 +15,7 @@ import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,7 +84,8 @@ final class CallOperator implements Operator {
     this.demand = demand;
     settings = context.statement().models();
     counters = environment.counters();
-    slack = node.steps().stream().anyMatch(step -> step.keep() != null) ? environment.slack() : 0;
+    boolean filters = node.steps().stream().anyMatch(step -> step.keep() != null);
+    slack = filters || node.pace() == Pace.AHEAD ? environment.slack() : 0;
     memory = context.memory();
     maxBytes =
         Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
@@ -131,6 +133,14 @@ final class CallOperator implements Operator {
     working = page == null && (judgeAnswered() | startRows());
     memory.forceResize(heldBytes());
     return page;
+  }
+
+  @Override
+  public long pace(long lackingRows) {
+    if (node.pace() != Pace.NONE) {
+      demand.raiseTo(LongMath.saturatedAdd(outputRows, lackingRows));
+    }
+    return Math.max(0, wantedRows() - (startedRows - droppedRows));
   }
 
   private long wantedRows() {

@@ -3,8 +3,10 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import java.util.List;
@@ -31,12 +33,15 @@ public final class CallOperators implements OperatorPlanner {
     if (demand.rows() == Limit.ALL && isLimited(call.input())) {
       input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
     }
-    Pipeline pipeline = planner.buffer(input);
-    boolean bounded = call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
+    // Rows in a buffer would be hidden from the node below that counts those under way.
+    boolean counted = call.input().isPaced() || call.input() instanceof GroupGate;
+    Pipeline pipeline = counted ? input : planner.buffer(input);
+    boolean paced = call.pace() != Pace.NONE;
+    boolean bounded = paced || call.limit() != Limit.ALL || demand.rows() != Limit.ALL;
     for (ModelCall phase : bounded ? phases(call) : List.of(call)) {
       pipeline.then(
           CallOperator.MINIMUM_BYTES,
-          context -> new CallOperator(context, phase, demand, environment));
+          context -> new CallOperator(context, phase, paced ? new Demand(0) : demand, environment));
     }
     return Optional.of(pipeline);
   }
@@ -69,9 +74,11 @@ public final class CallOperators implements OperatorPlanner {
             steps.subList(0, cut),
             IntStream.range(0, columns).boxed().toList(),
             call.keepOrder(),
-            call.limit());
+            call.limit(),
+            call.pace());
     return List.of(
         predicates,
-        new ModelCall(predicates, later, call.outputs(), call.keepOrder(), call.limit()));
+        new ModelCall(
+            predicates, later, call.outputs(), call.keepOrder(), call.limit(), call.pace()));
   }
 }

@@ -95,8 +95,11 @@ final class Driver {
   Turn run(long deadlineNanos, Runnable wake) {
     try {
       while (!stopped && !links.getLast().operator.isFinished()) {
-        if (!movePages() && mustWait(wake)) {
-          return Turn.BLOCKED;
+        if (!movePages()) {
+          pace();
+          if (mustWait(wake)) {
+            return Turn.BLOCKED;
+          }
         }
         if (System.nanoTime() - deadlineNanos >= 0) {
           return Turn.RUNNABLE;
@@ -138,6 +141,16 @@ final class Driver {
       moved |= last.operator.getOutput() != null || last.operator.isWorking();
     }
     return moved || last.isFinished();
+  }
+
+  /** An operator that is full may already hold all the rows that are lacking. */
+  private void pace() {
+    long lackingRows = Long.MAX_VALUE;
+    for (int i = links.size() - 1; i >= first; i--) {
+      Link link = links.get(i);
+      lackingRows = link.operator.pace(link.rest == null ? lackingRows : 0);
+      lackingRows = link.operator.needsInput() ? lackingRows : 0;
+    }
   }
 
   /** A wait that has ended since the last look earns another turn, so no wake-up is lost. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.stream;
 
+import com.google.common.math.LongMath;
 import dev.lanternfish.exec.Operator;
 import io.trino.spi.Page;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ public final class LimitOperator implements Operator {
     Page page = output;
     output = null;
     return page;
+  }
+
+  @Override
+  public long pace(long lackingRows) {
+    return LongMath.saturatedAdd(toSkip, toPass);
   }
 
   @Override

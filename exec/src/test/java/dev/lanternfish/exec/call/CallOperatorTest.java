@@ -27,6 +27,7 @@ import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.ModelCall.Step;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import io.trino.spi.Page;
 import java.net.URI;
@@ -131,7 +132,7 @@ class CallOperatorTest {
   private void start(
       PlanNode input, List<Step> steps, List<Integer> outputs, boolean ordered, long limit) {
     task.start(
-        new ModelCall(input, steps, outputs, ordered, limit),
+        new ModelCall(input, steps, outputs, ordered, limit, Pace.NONE),
         new CallOperators(new CallEnvironment(() -> caller, 1, SLACK, _ -> demand, counters)));
   }
 

@@ -49,6 +49,11 @@ public final class HashJoin {
     return new ProbeOperator(this, spec, context);
   }
 
+  /** Whether left rows are set aside until the last has come, and so lose their order. */
+  public boolean hasSpilled() {
+    return built.isDone() && built.resultNow().table() == null;
+  }
+
   CompletableFuture<RightSide> built() {
     return built;
   }

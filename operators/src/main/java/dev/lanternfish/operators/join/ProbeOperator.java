@@ -98,6 +98,11 @@ final class ProbeOperator implements Operator {
   }
 
   @Override
+  public long pace(long lackingRows) {
+    return join.hasSpilled() ? Long.MAX_VALUE : lackingRows;
+  }
+
+  @Override
   public CompletableFuture<?> blocked() {
     return phase == Phase.AWAITING_OTHERS ? join.leftEnded() : join.built();
   }

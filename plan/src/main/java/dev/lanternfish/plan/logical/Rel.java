@@ -1,6 +1,8 @@
 package dev.lanternfish.plan.logical;
 
+import com.google.common.math.LongMath;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Exclusion;
@@ -89,11 +91,23 @@ public sealed interface Rel {
     MARK
   }
 
-  /** The order holds through any Compute, Filter, Generate and Limit above. */
-  record Sort(Rel input, List<Ordering> orderBy) implements Unary {}
+  /**
+   * The order holds through any Compute, Filter, Generate and Limit above.
+   *
+   * @param presorted as in {@link dev.lanternfish.plan.Sort}; only the planner sets it
+   */
+  record Sort(Rel input, List<Ordering> orderBy, int presorted) implements Unary {
+    public Sort(Rel input, List<Ordering> orderBy) {
+      this(input, orderBy, 0);
+    }
+  }
 
   /** A count of {@link Long#MAX_VALUE} is LIMIT ALL. */
-  record Limit(Rel input, long offset, long count) implements Unary {}
+  record Limit(Rel input, long offset, long count) implements Unary {
+    public long rowsRead() {
+      return LongMath.saturatedAdd(offset, count);
+    }
+  }
 
   record Window(Rel input, List<Term> partitionBy, List<Ordering> orderBy, List<WindowValue> calls)
       implements Unary {}
@@ -142,7 +156,7 @@ public sealed interface Rel {
   /**
    * As {@link dev.lanternfish.plan.ModelCall}. Only the planner makes it, from the calls in terms.
    */
-  record Calls(Rel input, List<CallStep> steps, long limit) implements Unary {}
+  record Calls(Rel input, List<CallStep> steps, long limit, Pace pace) implements Unary {}
 
   record CallStep(List<CallValue> calls, @Nullable Term keep) {}
 

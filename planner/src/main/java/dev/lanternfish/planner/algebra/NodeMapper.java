@@ -51,7 +51,7 @@ record NodeMapper(
               assignments(expand.keys()),
               expand.sets(),
               definitions.apply(expand.setIndex()));
-      case Rel.Sort sort -> new Rel.Sort(input, orderings(sort.orderBy()));
+      case Rel.Sort sort -> new Rel.Sort(input, orderings(sort.orderBy()), sort.presorted());
       case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(
@@ -73,7 +73,8 @@ record NodeMapper(
                   step ->
                       new Rel.CallStep(
                           all(step.calls(), this::call), optional(step.keep(), terms))),
-              calls.limit());
+              calls.limit(),
+              calls.pace());
     };
   }
 
@@ -84,9 +85,7 @@ record NodeMapper(
   }
 
   private List<Ordering> orderings(List<Ordering> orderings) {
-    return all(
-        orderings,
-        one -> new Ordering(terms.apply(one.value()), one.descending(), one.nullsFirst()));
+    return all(orderings, one -> one.withValue(terms.apply(one.value())));
   }
 
   private Rel.AggregateValue aggregate(Rel.AggregateValue call) {

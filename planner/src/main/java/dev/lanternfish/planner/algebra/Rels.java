@@ -2,6 +2,7 @@ package dev.lanternfish.planner.algebra;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -167,7 +168,8 @@ public final class Rels {
   public static boolean isLimited(Rel rel) {
     return switch (rel) {
       case Rel.Limit limit when limit.count() != Long.MAX_VALUE -> true;
-      case Rel.Calls calls when calls.limit() != Long.MAX_VALUE -> true;
+      case Rel.Calls calls when calls.limit() != Long.MAX_VALUE || calls.pace() != Pace.NONE ->
+          true;
       case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
       default -> false;
     };
@@ -205,6 +207,16 @@ public final class Rels {
 
   public static Rel compute(Rel input, List<Assignment> assignments) {
     return assignments.isEmpty() ? input : new Rel.Compute(input, assignments);
+  }
+
+  /** Adds each row's number within its partition. */
+  public static Rel numbered(
+      Rel input, List<Term> partitionBy, List<Ordering> order, Variable number) {
+    return new Rel.Window(
+        input,
+        partitionBy,
+        order,
+        List.of(new Rel.WindowValue(number, "row_number", List.of(), null, Rel.Frame.DEFAULT)));
   }
 
   /** A join like this one, of other parts. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -86,7 +87,7 @@ final class CallChain {
 
   Rel over(Rel input) {
     endRounds();
-    return steps.isEmpty() ? input : new Rel.Calls(input, List.copyOf(steps), Limit.ALL);
+    return steps.isEmpty() ? input : new Rel.Calls(input, List.copyOf(steps), Limit.ALL, Pace.NONE);
   }
 
   private void endRounds() {

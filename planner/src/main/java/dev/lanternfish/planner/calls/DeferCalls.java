@@ -1,12 +1,15 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.AnyRow;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,8 @@ public final class DeferCalls {
    * @param readInPart whether the client may stop reading early, as if the query had a LIMIT
    */
   public static Rel apply(Rel rel, boolean readInPart, Estimator estimator) {
-    Deferred deferred = new DeferCalls(estimator).defer(rel, readInPart ? Demand.SOME : Demand.ALL);
+    Deferred deferred =
+        new DeferCalls(estimator).defer(rel, readInPart ? Demand.READ_IN_PART : Demand.ALL);
     UnaryOperator<Rel> finish = rows -> deferred.over(rows).filtered().defining(_ -> true).rel();
     return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
   }
@@ -52,19 +56,26 @@ public final class DeferCalls {
       case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
       case Rel.Join join ->
           new DeferThroughJoin(
-                  join, defer(join.left(), demand), defer(join.right(), demand), demand, estimator)
+                  join,
+                  defer(join.left(), demand.shared()),
+                  defer(join.right(), demand.shared()),
+                  demand,
+                  estimator)
               .apply();
       case Rel.SetOperation union ->
           DeferThroughUnion.apply(
-              union, union.branches().stream().map(branch -> defer(branch.rel(), demand)).toList());
+              union,
+              union.branches().stream()
+                  .map(branch -> defer(branch.rel(), demand.shared()))
+                  .toList());
       case Rel.Unary unary -> {
         Deferred input = defer(unary.input(), demand.below(unary)).readyFor(Rels.terms(unary));
-        yield through(Rels.mapTerms(unary, input::inline), input);
+        yield through(Rels.mapTerms(unary, input::inline), input, demand);
       }
     };
   }
 
-  private static Deferred through(Rel node, Deferred input) {
+  private Deferred through(Rel node, Deferred input, Demand demand) {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
       case Rel.Compute compute -> {
@@ -82,12 +93,32 @@ public final class DeferCalls {
             .over(Rels.filter(input.rel(), conditions.cheap()))
             .plus(Map.of(), conditions.costly());
       }
-      case Rel.Aggregate _ -> Deferred.of(Rels.withInput(node, input.filtered().rel()));
+      case Rel.Aggregate aggregate -> Deferred.of(aggregate(aggregate, input, demand));
       case Rel.Sort _ -> under(node, asks ? input.filtered() : input);
       case Rel.Generate _, Rel.Expand _ ->
           under(node, (asks ? input.filtered() : input).readyToRepeat());
       default -> under(node, input.filtered());
     };
+  }
+
+  /** DISTINCT needs only one row of each group to pass the model predicates. */
+  private Rel aggregate(Rel.Aggregate aggregate, Deferred input, Demand demand) {
+    List<Term> keys = Rels.terms(aggregate);
+    if (input.predicates().isEmpty()
+        || !aggregate.calls().isEmpty()
+        || keys.stream().anyMatch(key -> Terms.hasCalls(key) || Terms.needsItsGuard(key))) {
+      return Rels.withInput(aggregate, input.filtered().rel());
+    }
+    // Within a group, several predicates no longer find their own best order.
+    Estimate size = estimator.of(input.rel());
+    if (input.predicates().size() > 1
+        && !demand.limited()
+        && size.distinct(keys) * 2 > size.rows()) {
+      return Rels.withInput(aggregate, input.filtered().rel());
+    }
+    Variable found = new Variable("found", SqlType.BOOLEAN);
+    return new Rel.Filter(
+        AnyRow.passes(input.rel(), aggregate.keys(), Logic.and(input.predicates()), found), found);
   }
 
   private static Deferred under(Rel node, Deferred input) {

@@ -13,12 +13,10 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.planner.subquery.DomainJoin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Defers the calls of a join's sides and of its condition, so that only rows with a partner are
@@ -26,12 +24,10 @@ import java.util.Set;
  */
 final class DeferThroughJoin {
   /**
-   * Under a LIMIT, an answer is compared with each of this many rows, so that its call can wait.
+   * Where a LIMIT cannot pace a join, an answer is compared with each of this many rows, so that
+   * its call can wait.
    */
   private static final double FEW_ROWS = 1_000;
-
-  /** This many pairs can be tried one by one in a few seconds. */
-  private static final double FEW_PAIRS = 10_000_000;
 
   private final Rel.Join join;
   private Deferred left;
@@ -68,11 +64,10 @@ final class DeferThroughJoin {
     }
     right = right.readyToPad();
     right.predicates().forEach(predicate -> conjuncts.add(Logic.isTrue(predicate)));
-    Rel joined =
-        conjuncts.stream().anyMatch(Terms::hasCalls)
-            ? askAboutPairs()
-            : Rels.rejoin(join, left.rel(), right.rel(), conjuncts);
-    return left.over(joined)
+    Rel.Join joined = Rels.rejoin(join, left.rel(), right.rel(), conjuncts);
+    return (Terms.hasCalls(joined.condition())
+            ? new AskAboutPairs(joined, estimator).apply(left, demand)
+            : left.over(joined))
         .plus(Rels.showsRight(join.kind()) ? right.values() : Map.of(), List.of());
   }
 
@@ -85,7 +80,8 @@ final class DeferThroughJoin {
     if (Rels.showsRight(join.kind())
         || linking.size() != 1
         || !right.predicates().isEmpty()
-        || demand == Demand.ALL
+        || !demand.limited()
+        || limitCanPace(left, right)
         || rows(right) > FEW_ROWS) {
       return Optional.empty();
     }
@@ -140,7 +136,7 @@ final class DeferThroughJoin {
     if (conjuncts.stream().anyMatch(Terms::isVolatile)) {
       return false;
     }
-    boolean fewPairs = rows(left) * rows(right) <= FEW_PAIRS;
+    boolean fewPairs = rows(left) * rows(right) <= AskAboutPairs.FEW_PAIRS;
     if (fewPairs
         && conjuncts.stream()
             .anyMatch(
@@ -150,12 +146,27 @@ final class DeferThroughJoin {
     }
     // A sort between the LIMIT and the join gets every pair.
     boolean limitStopsCalls =
-        Math.min(rows(left), rows(right)) <= FEW_ROWS
-            && (demand == Demand.SOME || (demand == Demand.FIRST_IN_ORDER && fewPairs));
+        demand.limited()
+            && (demand.sortedBy().isEmpty()
+                ? Math.min(rows(left), rows(right)) <= FEW_ROWS
+                : fewPairs)
+            && !limitCanPace(left, right)
+            && !limitCanPace(right, left);
     return join.kind() == JoinKind.INNER
         && (limitStopsCalls
             || Rels.hasAtMostOneRow(left.rel())
             || Rels.hasAtMostOneRow(right.rel()));
+  }
+
+  /** Whether only one side has answers to be joined on, and a LIMIT will stop their calls. */
+  private boolean limitCanPace(Deferred asked, Deferred held) {
+    return demand.canPace(asked.rel())
+        && conjuncts.stream()
+            .noneMatch(
+                conjunct ->
+                    Terms.anyPart(
+                        conjunct, part -> part instanceof Term.ModelAnswer && uses(part, held)))
+        && held.predicates().isEmpty();
   }
 
   private Optional<Equality> asKey(Term conjunct) {
@@ -212,34 +223,5 @@ final class DeferThroughJoin {
     right = right.filtered().readyToPad();
     return left.over(Rels.rejoin(join, left.rel(), right.rel(), conjuncts))
         .plus(right.values(), List.of());
-  }
-
-  /**
-   * These joins must know which pairs match before they put out a row. So the condition moves into
-   * the right side, as in a correlated subquery, where it is a filter above the cheap part of the
-   * join.
-   */
-  private Rel askAboutPairs() {
-    Set<Variable> rightVariables = Rels.variables(right.rel());
-    List<Term> inJoin = new ArrayList<>();
-    List<Term> inFilter = new ArrayList<>();
-    List<Term> threeValued = new ArrayList<>();
-    for (Term conjunct : conjuncts) {
-      boolean nullMatters = join.kind() == JoinKind.MARK && !Logic.isTwoValued(conjunct);
-      if (nullMatters) {
-        (Terms.hasCalls(conjunct) ? threeValued : inJoin).add(conjunct);
-      } else {
-        (Terms.hasCalls(conjunct) || Terms.uses(conjunct, rightVariables) ? inFilter : inJoin)
-            .add(Logic.isTrue(conjunct));
-      }
-    }
-    Rel pairs = Rels.filter(right.rel(), inFilter);
-    if (!threeValued.isEmpty()) {
-      Assignment matches = Assignment.of("matches", Logic.and(threeValued));
-      pairs = new Rel.Compute(pairs, List.of(matches));
-      inJoin.add(matches.variable());
-    }
-    Rel.Join lateral = Rels.rejoin(join, left.rel(), pairs, inJoin);
-    return Rels.isLateral(lateral) ? DomainJoin.apply(lateral) : lateral;
   }
 }

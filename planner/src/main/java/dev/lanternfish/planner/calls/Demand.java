@@ -1,21 +1,48 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** How many of a relation's rows the nodes above it need. */
-enum Demand {
-  ALL,
-  /** A LIMIT takes whichever come first. */
-  SOME,
-  /** A LIMIT takes the first after a sort. */
-  FIRST_IN_ORDER;
+/**
+ * How many of a relation's rows the nodes above it need.
+ *
+ * @param limited whether a LIMIT, or a client that stops reading, takes only some
+ * @param sortedBy the variables of the first key of a sort that comes before that, if there is one
+ * @param paces whether the nodes in between will let {@link PaceCalls} through
+ */
+record Demand(boolean limited, Set<Variable> sortedBy, boolean paces) {
+  static final Demand ALL = new Demand(false, Set.of(), false);
+  static final Demand READ_IN_PART = new Demand(true, Set.of(), false);
 
   Demand below(Rel.Unary node) {
     return switch (node) {
-      case Rel.Limit _ -> SOME;
+      case Rel.Limit limit when limit.count() != Limit.ALL -> new Demand(true, Set.of(), true);
       case Rel.Aggregate _ -> ALL;
-      case Rel.Sort _, Rel.Window _ -> this == ALL ? ALL : FIRST_IN_ORDER;
+      case Rel.Sort sort when !sort.orderBy().isEmpty() ->
+          new Demand(limited, Terms.variables(sort.orderBy().getFirst().value()), paces);
+      case Rel.Window window -> new Demand(limited, Set.copyOf(Rels.defined(window)), false);
+      case Rel.Compute compute -> {
+        Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
+        List<Term> keys = sortedBy.stream().map(key -> definitions.getOrDefault(key, key)).toList();
+        yield new Demand(limited, Terms.variables(keys), paces);
+      }
       default -> this;
     };
+  }
+
+  /** For an input of a join or a union. */
+  Demand shared() {
+    return new Demand(limited, sortedBy, false);
+  }
+
+  boolean canPace(Rel rel) {
+    return paces && Rels.variables(rel).containsAll(sortedBy);
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import com.google.common.math.LongMath;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -38,19 +37,9 @@ public final class LiftCalls {
       case Rel.Scan _, Rel.Rows _, Rel.SetOperation _ ->
           new Lifted(Rels.mapInputs(rel, input -> lift(input).rel), Map.of());
       case Rel.Join join -> liftJoin(join);
-      case Rel.Limit limit -> {
-        Lifted input = lift(limit.input());
-        yield new Lifted(Rels.withInput(limit, withCredits(input.rel, limit)), input.answers);
-      }
+
       case Rel.Unary unary -> liftTerms(unary, lift(unary.input()));
     };
-  }
-
-  private static Rel withCredits(Rel input, Rel.Limit limit) {
-    return input instanceof Rel.Calls calls
-        ? new Rel.Calls(
-            calls.input(), calls.steps(), LongMath.saturatedAdd(limit.offset(), limit.count()))
-        : input;
   }
 
   private Lifted liftJoin(Rel.Join join) {

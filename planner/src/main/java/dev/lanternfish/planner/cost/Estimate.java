@@ -12,6 +12,9 @@ import java.util.Map;
 
 /** What a relation is expected to hold. */
 public record Estimate(double rows, Map<Variable, Values> columns) {
+  /** The most that one task is given to hold of a join's side, where there is a choice. */
+  public static final double MAX_HELD_BYTES = 64 << 20;
+
   private static final double FIXED_WIDTH_BYTES = 8;
   private static final double GUESSED_TEXT_BYTES = 100;
 
@@ -76,6 +79,10 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
   public double bytes(Collection<Variable> variables) {
     return rows
         * Math.max(1, variables.stream().mapToDouble(variable -> of(variable).bytes()).sum());
+  }
+
+  public boolean fitsOneTask(Collection<Variable> variables) {
+    return bytes(variables) <= MAX_HELD_BYTES;
   }
 
   /** How many different combinations the terms have in these rows. */

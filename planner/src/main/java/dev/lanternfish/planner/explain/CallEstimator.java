@@ -1,8 +1,11 @@
 package dev.lanternfish.planner.explain;
 
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.AnyRow;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
@@ -26,7 +29,7 @@ public final class CallEstimator {
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
     CallEstimator calls = new CallEstimator(estimator);
-    calls.visit(rel, Map.of(), null);
+    calls.visit(rel, Map.of(), null, 1);
     return List.copyOf(calls.sites.values());
   }
 
@@ -35,8 +38,13 @@ public final class CallEstimator {
    *
    * @param neededAbove the variables that a clause above needs for every row
    * @param rowsNeededBy the nearest clause above that needs every row, unless a LIMIT is nearer
+   * @param limitShare the share of its input that the nearest LIMIT above takes
    */
-  private void visit(Rel rel, Map<Variable, String> neededAbove, @Nullable String rowsNeededBy) {
+  private void visit(
+      Rel rel,
+      Map<Variable, String> neededAbove,
+      @Nullable String rowsNeededBy,
+      double limitShare) {
     Map<Variable, String> neededBy = new HashMap<>(neededAbove);
     String clause =
         switch (rel) {
@@ -57,20 +65,40 @@ public final class CallEstimator {
         }
       }
     }
-    if (rel instanceof Rel.Calls calls) {
-      add(calls, neededBy, rowsNeededBy);
+    AnyRow any = AnyRow.of(rel).orElse(null);
+    Rel.Calls calls = any != null ? any.calls() : rel instanceof Rel.Calls own ? own : null;
+    if (calls != null) {
+      boolean stopped = calls.limit() != Limit.ALL || calls.pace() != Pace.NONE;
+      double share = (stopped ? limitShare : 1) * (any == null ? 1 : shareUntilMatch(any));
+      add(calls, share, any == null ? neededBy : Map.of(), rowsNeededBy);
     }
+    double shareBelow =
+        rel instanceof Rel.Limit limit
+            ? Math.min(1, limit.rowsRead() / Math.max(estimator.of(limit.input()).rows(), 1))
+            : limitShare;
     String below =
         rel instanceof Rel.Limit || rel instanceof Rel.Sort
             ? null
             : clause != null ? clause : rowsNeededBy;
-    Rels.inputs(rel).forEach(input -> visit(input, neededBy, below));
+    Rels.inputs(calls != null ? calls : rel)
+        .forEach(input -> visit(input, neededBy, below, shareBelow));
   }
 
-  private void add(Rel.Calls calls, Map<Variable, String> neededBy, @Nullable String rowsNeededBy) {
+  /** The share of a group's rows that come up to its first match. */
+  private double shareUntilMatch(AnyRow any) {
+    Estimate rows = estimator.of(any.calls());
+    double size = Math.max(1, rows.rows() / Math.max(1, estimator.of(any.aggregate()).rows()));
+    double passing = Math.clamp(Selectivity.of(any.test(), rows), 1e-9, 1);
+    return (1 - Math.pow(1 - passing, size)) / passing / size;
+  }
+
+  private void add(
+      Rel.Calls calls,
+      double share,
+      Map<Variable, String> neededBy,
+      @Nullable String rowsNeededBy) {
     Estimate input = estimator.of(calls.input());
-    double rows =
-        input.rows() * Math.min(1, calls.limit() / Math.max(estimator.of(calls).rows(), 1));
+    double rows = input.rows() * share;
     for (Rel.CallStep step : calls.steps()) {
       for (Rel.CallValue call : step.calls()) {
         double asked =

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.joining;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.Generate;
+import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.GroupingSets;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.RemoteSource;
@@ -58,7 +61,15 @@ record NodeText(Annotations annotations, ZoneId zone) {
               "Limit "
                   + (limit.count() == Limit.ALL ? "ALL" : limit.count())
                   + (limit.offset() > 0 ? " offset " + limit.offset() : ""));
-      case Sort sort -> List.of("Sort by " + in.order(sort.keys()));
+      case Sort sort ->
+          List.of(
+              "Sort by "
+                  + in.order(sort.keys())
+                  + clause(
+                      ", already in order by ",
+                      in.order(sort.keys().subList(0, sort.presorted()))));
+      case GroupGate gate -> List.of("Gate by " + in.columns(gate.keys()));
+      case FirstMatch match -> List.of("FirstMatch" + manner(match.keepOrder(), match.pace()));
       case TopK top -> List.of("Top " + top.count() + " by " + in.order(top.keys()));
       case Aggregate aggregate -> List.of(aggregate(aggregate, in));
       case GroupingSets sets ->
@@ -93,6 +104,10 @@ record NodeText(Annotations annotations, ZoneId zone) {
                   ? "Union"
                   : "Receive" + clause(" merged by ", in.order(source.mergeKeys())));
     };
+  }
+
+  private static String manner(boolean keepOrder, Pace pace) {
+    return (keepOrder ? " in order" : "") + (pace == Pace.NONE ? "" : " paced by the LIMIT");
   }
 
   private static String named(String name, String value) {
@@ -152,7 +167,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
     List<String> lines = new ArrayList<>();
     lines.add(
         "ModelCall"
-            + (call.keepOrder() ? " in order" : "")
+            + manner(call.keepOrder(), call.pace())
             + (call.limit() == Limit.ALL ? "" : " until " + call.limit() + " rows pass"));
     for (ModelCall.Step step : call.steps()) {
       for (Ask ask : step.asks()) {

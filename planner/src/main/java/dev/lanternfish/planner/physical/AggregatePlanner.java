@@ -35,11 +35,11 @@ record AggregatePlanner(FlowBuilder flows) {
               Aggregate.Step.SINGLE,
               operands.columns(keys),
               calls(aggregate, operands));
-      List<Assignment> renamed =
-          aggregate.keys().stream()
-              .map(key -> new Assignment(key.variable(), operands.variable(key.value())))
-              .toList();
-      return flows.then(grouped, single, results).withAliases(renamed).withOrder(false);
+
+      return flows
+          .then(grouped, single, results)
+          .withAliases(operands.aliases(aggregate.keys()))
+          .withOrder(false);
     }
     List<AggregateCall> calls = calls(aggregate, operands);
     Flow partial =

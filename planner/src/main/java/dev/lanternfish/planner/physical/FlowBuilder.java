@@ -62,7 +62,8 @@ final class FlowBuilder {
           expressions.stream()
               .map(column -> call.outputs().get(((Expr.ColumnRef) column).index()))
               .toList();
-      return new ModelCall(call.input(), call.steps(), outputs, call.keepOrder(), call.limit());
+      return new ModelCall(
+          call.input(), call.steps(), outputs, call.keepOrder(), call.limit(), call.pace());
     }
     if (input instanceof Project below
         && ((onlyPicks && Set.copyOf(expressions).size() == expressions.size())

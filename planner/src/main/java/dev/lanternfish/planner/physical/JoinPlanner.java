@@ -16,6 +16,7 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks a join's keys, which side is held in memory, and how the two sides meet. */
 record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
-  /** Every worker holds a broadcast side, so a larger one is hashed even if that sends more. */
-  private static final double MAX_BROADCAST_BYTES = 64 << 20;
-
   /** Below this, an exchange's fixed cost outweighs the bytes. */
   private static final double TRIVIAL_BYTES = 1 << 16;
 
@@ -66,6 +64,9 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
             && left.bytes < right.bytes
             && (kind == Join.Kind.INNER || (!keys.isEmpty() && right.bytes > TRIVIAL_BYTES));
     List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
+    if (leftFlow.node().isPaced()) {
+      return build(kind, inOneTask(left, right), nullsEqual, residual, join);
+    }
     return swap
         ? build(requireNonNull(swapped), meet(swapped, right, left), nullsEqual, residual, join)
         : build(kind, meet(kind, left, right), nullsEqual, residual, join);
@@ -95,7 +96,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
   private Sides meet(Join.Kind kind, Side probe, Side build) {
     boolean hashable = !probe.keys.isEmpty() && kind != Join.Kind.IN_MARK;
     if (!probe.flow.isDistributed()
-        && (!hashable || !build.flow.isDistributed() || build.bytes <= MAX_BROADCAST_BYTES)) {
+        && (!hashable || !build.flow.isDistributed() || build.bytes <= Estimate.MAX_HELD_BYTES)) {
       return inOneTask(probe, build);
     }
     // With a copy of the held side in each task, no task knows which of its rows found no partner.
@@ -104,7 +105,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
             .contains(kind);
     boolean small =
         build.bytes <= TRIVIAL_BYTES
-            || (build.bytes <= MAX_BROADCAST_BYTES
+            || (build.bytes <= Estimate.MAX_HELD_BYTES
                 && build.bytes * (workers - 1) <= probe.bytes
                 && hashedKeys(probe).isEmpty());
     if (canBroadcast && (small || !hashable)) {

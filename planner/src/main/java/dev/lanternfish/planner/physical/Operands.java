@@ -3,6 +3,7 @@ package dev.lanternfish.planner.physical;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.plan.SortKey;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -19,6 +20,13 @@ record Operands(Flow flow, Map<Term, Variable> variables) {
 
   List<Variable> variables(List<Term> terms) {
     return terms.stream().map(this::variable).toList();
+  }
+
+  /** The assignments, each of the variable that holds its value here. */
+  List<Assignment> aliases(List<Assignment> assignments) {
+    return assignments.stream()
+        .map(one -> new Assignment(one.variable(), variable(one.value())))
+        .toList();
   }
 
   int column(Term term) {

@@ -1,15 +1,14 @@
 package dev.lanternfish.planner.physical;
 
 import com.google.common.collect.Sets;
-import com.google.common.math.LongMath;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Scan;
@@ -21,10 +20,12 @@ import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.AnyRow;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -34,7 +35,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,7 @@ public final class PhysicalPlanner {
   private final FlowBuilder flows;
   private final JoinPlanner joins;
   private final AggregatePlanner aggregates;
+  private final CallPlanner callPlanner;
   private boolean makesCalls;
 
   public PhysicalPlanner(Estimator estimator, int workers, Annotations annotations) {
@@ -60,6 +61,7 @@ public final class PhysicalPlanner {
     this.flows = new FlowBuilder(annotations);
     this.joins = new JoinPlanner(flows, estimator, workers);
     this.aggregates = new AggregatePlanner(flows);
+    this.callPlanner = new CallPlanner(flows);
   }
 
   /**
@@ -89,7 +91,7 @@ public final class PhysicalPlanner {
   }
 
   /** A flow with those of the needed variables that the relation has, and no others. */
-  private Flow plan(Rel rel, Set<Variable> needed, boolean paced) {
+  private Flow plan(Rel rel, Set<Variable> needed, boolean readInPart) {
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
     Flow flow =
         switch (rel) {
@@ -97,7 +99,8 @@ public final class PhysicalPlanner {
           case Rel.Rows rows -> values(rows);
           case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->
               filter(scan(scan, filter.condition()), filter);
-          case Rel.Limit limit when limit.input() instanceof Rel.Sort sort ->
+          case Rel.Limit limit
+              when limit.input() instanceof Rel.Sort sort && sort.presorted() == 0 ->
               limit(
                   sort(
                       sort,
@@ -106,18 +109,22 @@ public final class PhysicalPlanner {
                           Sets.union(below, Terms.variables(Rels.terms(sort))),
                           false),
                       needed,
-                      rowsRead(limit)),
+                      limit.rowsRead()),
                   limit);
           case Rel.Join join ->
               joins.join(
                   join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
+          case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
+              sortJoined(sort, join, below);
+          case Rel.Aggregate _ when AnyRow.of(rel).orElse(null) instanceof AnyRow any ->
+              firstMatch(any);
           case Rel.SetOperation union -> union(union);
           case Rel.Unary unary -> {
-            boolean pacedBelow =
-                paced
+            boolean readInPartBelow =
+                readInPart
                     && Rels.keepsOrder(unary)
                     && !(unary instanceof Rel.Limit limit && limit.offset() > 0);
-            yield over(plan(unary.input(), below, pacedBelow), unary, needed, paced);
+            yield over(plan(unary.input(), below, readInPartBelow), unary, needed, readInPart);
           }
         };
     Flow narrowed = flows.compute(flow, needed, List.of());
@@ -128,7 +135,7 @@ public final class PhysicalPlanner {
     return narrowed;
   }
 
-  private Flow over(Flow input, Rel.Unary node, Set<Variable> needed, boolean paced) {
+  private Flow over(Flow input, Rel.Unary node, Set<Variable> needed, boolean readInPart) {
     return switch (node) {
       case Rel.Filter filter -> filter(input, filter);
       case Rel.Compute compute -> flows.compute(input, needed, compute.assignments());
@@ -137,12 +144,13 @@ public final class PhysicalPlanner {
       case Rel.Window window -> aggregates.window(window, input, needed);
       case Rel.Sort sort -> sort(sort, input, needed, Limit.ALL);
       case Rel.Limit limit ->
-          limit(flows.gather(input.isDistributed() ? first(input, rowsRead(limit)) : input), limit);
+          limit(
+              flows.gather(input.isDistributed() ? first(input, limit.rowsRead()) : input), limit);
       case Rel.Generate generate -> generate(generate, input);
       case Rel.Calls calls ->
-          calls(
+          callPlanner.calls(
               calls,
-              paced || calls.limit() != Limit.ALL
+              readInPart || calls.limit() != Limit.ALL || calls.pace() != Pace.NONE
                   ? flows.gather(input)
                   : spreadIfLarge(input, calls.input(), COORDINATOR_ROWS));
     };
@@ -189,10 +197,6 @@ public final class PhysicalPlanner {
         input, new Filter(input.node(), input.expr(filter.condition())), input.columns());
   }
 
-  private static long rowsRead(Rel.Limit limit) {
-    return LongMath.saturatedAdd(limit.offset(), limit.count());
-  }
-
   private Flow first(Flow input, long rows) {
     return rows == Limit.ALL
         ? input
@@ -211,8 +215,34 @@ public final class PhysicalPlanner {
     Flow sorted =
         rowsWanted <= MAX_TOP_K
             ? flows.then(rows, new TopK(rows.node(), keys, (int) rowsWanted), rows.columns())
-            : flows.then(rows, new Sort(rows.node(), keys), rows.columns());
+            : flows.then(rows, new Sort(rows.node(), keys, sort.presorted()), rows.columns());
     return flows.merge(sorted, keys).withOrder(true);
+  }
+
+  /** The sort must stand right on the join to hear of a spill, so its keys are computed before. */
+  private Flow sortJoined(Rel.Sort sort, Rel.Join join, Set<Variable> needed) {
+    Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(join.condition())));
+    Operands left = flows.operands(plan(join.left(), below, false), below, Rels.terms(sort));
+    Flow joined =
+        joins.join(
+            join,
+            left.flow(),
+            plan(join.right(), below, false),
+            Sets.union(needed, Set.copyOf(left.variables().values())));
+    List<SortKey> keys = new Operands(joined, left.variables()).sortKeys(sort.orderBy());
+    return flows
+        .then(joined, new Sort(joined.node(), keys, keys.size()), joined.columns())
+        .withOrder(true);
+  }
+
+  /** A sort below paced calls gives the order in which the groups are wanted. */
+  private Flow firstMatch(AnyRow any) {
+    Rel rows = any.calls().input();
+    List<Ordering> order = rows instanceof Rel.Sort sort ? sort.orderBy() : List.of();
+    Set<Variable> needed = Terms.variables(Rels.terms(any.aggregate()));
+    needed.addAll(Terms.variables(Rels.terms(any.calls())));
+    return callPlanner.firstMatch(
+        any, order, plan(rows instanceof Rel.Sort sort ? sort.input() : rows, needed, false));
   }
 
   private Flow generate(Rel.Generate generate, Flow input) {
@@ -250,35 +280,5 @@ public final class PhysicalPlanner {
     return input.isDistributed() || input.ordered() || estimator.of(rel).rows() <= rows
         ? input
         : flows.send(input, Partitioning.SPREAD, Placement.WORKERS);
-  }
-
-  private Flow calls(Rel.Calls calls, Flow input) {
-    List<Variable> wide =
-        Stream.concat(input.columns().stream(), Rels.defined(calls).stream()).toList();
-    List<ModelCall.Step> steps = new ArrayList<>();
-    for (Rel.CallStep step : calls.steps()) {
-      List<Ask> asks =
-          step.calls().stream()
-              .map(
-                  call ->
-                      new Ask(
-                          call.site(),
-                          call.guard().equals(Logic.TRUE) ? null : Terms.toExpr(call.guard(), wide),
-                          call.arguments().stream()
-                              .map(argument -> Terms.toExpr(argument, wide))
-                              .toList()))
-              .toList();
-      steps.add(
-          new ModelCall.Step(asks, step.keep() == null ? null : Terms.toExpr(step.keep(), wide)));
-    }
-    return flows.then(
-        input,
-        new ModelCall(
-            input.node(),
-            steps,
-            IntStream.range(0, wide.size()).boxed().toList(),
-            input.ordered(),
-            calls.limit()),
-        wide);
   }
 }

@@ -45,14 +45,7 @@ public final class LowerAggregates {
         call.orderBy().isEmpty() && !call.distinct() && call.function().endsWith("_agg");
     List<Ordering> orderBy =
         (takesInputOrder ? Rels.order(input) : call.orderBy())
-            .stream()
-                .map(
-                    key ->
-                        new Ordering(
-                            guarded(key.value(), call.filter()),
-                            key.descending(),
-                            key.nullsFirst()))
-                .toList();
+            .stream().map(key -> key.withValue(guarded(key.value(), call.filter()))).toList();
     return new Rel.AggregateValue(
         call.variable(),
         call.function(),

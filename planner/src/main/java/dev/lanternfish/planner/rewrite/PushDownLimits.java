@@ -2,13 +2,10 @@ package dev.lanternfish.planner.rewrite;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
@@ -58,8 +55,7 @@ public final class PushDownLimits {
   }
 
   /**
-   * Where each input row gives at least one row, a node that calls a model needs only the first
-   * few.
+   * Each left row of a left join gives at least one row, so only the first few need their calls.
    */
   private static Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
     if (limit.count() == Long.MAX_VALUE || !Rels.anyTerm(rows, Terms::hasCalls)) {
@@ -71,35 +67,7 @@ public final class PushDownLimits {
       return Rels.rejoin(
           join, first(join.left(), limit, order), join.right(), List.of(join.condition()));
     }
-    if (asGenerate(rows) instanceof Rel.Generate generate
-        && !generate.outer()
-        && orders(order, generate.input())
-        && generate.functions().size() == 1
-        && generate.functions().getFirst()
-            instanceof Rel.Generator(String function, List<Term> arguments, _)
-        && function.equals("unnest")
-        && arguments.size() == 1
-        && !Terms.isVolatile(arguments.getFirst())) {
-      Term hasElements =
-          Logic.compare(
-              new Term.Call("cardinality", arguments, SqlType.INTEGER),
-              ">",
-              new Term.Literal(SqlType.INTEGER, 0L));
-      return Rels.withInput(
-          generate, first(new Rel.Filter(generate.input(), hasElements), limit, order));
-    }
     return rows;
-  }
-
-  /** A function in FROM is still a join here. */
-  private static Rel asGenerate(Rel rel) {
-    return rel instanceof Rel.Join join
-            && join.kind() == Rel.JoinKind.INNER
-            && join.condition().equals(Logic.TRUE)
-            && join.right() instanceof Rel.Generate generate
-            && generate.input().equals(Rel.ONE_ROW)
-        ? Rels.withInput(generate, join.left())
-        : rel;
   }
 
   private static boolean orders(List<Ordering> order, Rel rel) {
@@ -112,8 +80,7 @@ public final class PushDownLimits {
 
   private static Rel first(Rel input, Rel.Limit limit, List<Ordering> order) {
     Rel sorted = order.isEmpty() ? input : new Rel.Sort(input, order);
-    return push(
-        new Rel.Limit(sorted, 0, LongMath.saturatedAdd(limit.offset(), limit.count())), sorted);
+    return push(new Rel.Limit(sorted, 0, limit.rowsRead()), sorted);
   }
 
   private static Rel belowValues(Rel input, Set<Variable> needed, UnaryOperator<Rel> topK) {

@@ -198,7 +198,7 @@ final class Domain {
     Stream<Ordering> ties =
         Rels.variables(input).stream()
             .filter(variable -> !sorted.contains(variable) && !answers.contains(variable))
-            .map(variable -> new Ordering(variable, false, false));
+            .map(Ordering::ascending);
     return Stream.concat(order.stream(), ties).toList();
   }
 }

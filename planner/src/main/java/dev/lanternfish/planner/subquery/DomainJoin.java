@@ -2,7 +2,6 @@ package dev.lanternfish.planner.subquery;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -134,21 +133,13 @@ public final class DomainJoin {
   private static Rel limitEach(Rel.Limit limit, List<Term> partition) {
     Variable number = new Variable("row_number", SqlType.BIGINT);
     List<Ordering> order = Rels.order(limit.input());
-    Rel numbered =
-        new Rel.Window(
-            limit.input(),
-            partition,
-            order,
-            List.of(new Rel.WindowValue(number, "row_number", List.of(), null, Rel.Frame.DEFAULT)));
+    Rel numbered = Rels.numbered(limit.input(), partition, order, number);
     Rel kept =
         Rels.filter(
             numbered,
             List.of(
                 Logic.compare(number, ">", Terms.bigint(limit.offset())),
-                Logic.compare(
-                    number,
-                    "<=",
-                    Terms.bigint(LongMath.saturatedAdd(limit.offset(), limit.count())))));
+                Logic.compare(number, "<=", Terms.bigint(limit.rowsRead()))));
     return order.isEmpty() ? kept : new Rel.Sort(kept, order);
   }
 

@@ -9,6 +9,7 @@ import dev.lanternfish.exec.call.CallOperators;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
+import dev.lanternfish.exec.match.FirstMatchOperators;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.stream.StreamingOperators;
@@ -95,7 +96,11 @@ final class Task {
             context,
             count,
             List.of(
-                edges, new StreamingOperators(), new CallOperators(calls), new HoldingOperators()));
+                edges,
+                new StreamingOperators(),
+                new CallOperators(calls),
+                new FirstMatchOperators(calls.slack()),
+                new HoldingOperators()));
     planner.end(edges.send(planner.plan(root), planner));
     return planner;
   }

@@ -1,0 +1,44 @@
+package dev.lanternfish.exec.match;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.pipeline.Pipeline;
+import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.GroupGate;
+import dev.lanternfish.plan.PlanNode;
+import java.util.IdentityHashMap;
+import java.util.Optional;
+
+/** Plans a {@link FirstMatch} and its {@link GroupGate}, which share a driver and their groups. */
+public final class FirstMatchOperators implements OperatorPlanner {
+  private final long slack;
+  private final IdentityHashMap<GroupGate, OpenGroups> groups = new IdentityHashMap<>();
+
+  /**
+   * @param slack how many more answers than a LIMIT needs may be true or awaited
+   */
+  public FirstMatchOperators(long slack) {
+    this.slack = slack;
+  }
+
+  @Override
+  public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
+    return Optional.ofNullable(
+        switch (node) {
+          case FirstMatch match -> {
+            OpenGroups open = new OpenGroups(match, slack);
+            groups.put(match.gate(), open);
+            yield planner.plan(match.input()).then(_ -> new MatchOperator(match, open));
+          }
+          case GroupGate gate -> {
+            OpenGroups open = requireNonNull(groups.get(gate));
+            yield planner
+                .buffer(planner.plan(gate.input()))
+                .then(Pipeline.HOLDING_BYTES, context -> new GateOperator(gate, open, context));
+          }
+          default -> null;
+        });
+  }
+}

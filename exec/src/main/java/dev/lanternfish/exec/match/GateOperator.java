@@ -1,0 +1,141 @@
+package dev.lanternfish.exec.match;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.exec.page.RowCodec;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.plan.GroupGate;
+import dev.lanternfish.plan.SortKey;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits its rows into groups, and holds each row until its group needs it tested or has a match.
+ */
+final class GateOperator implements Operator {
+  static final long PAGE_BYTES = 256 << 10;
+
+  /** Of the node's pool. The more groups it holds, the more calls can be under way. */
+  private static final double MAX_POOL_SHARE = 0.15;
+
+  private final OpenGroups groups;
+  private final RowOrder order;
+  private final RowCodec keys;
+  private final RowCodec rows;
+  private final Reservation memory;
+  private final long maxBytes;
+
+  private @Nullable Page input;
+  private int position;
+  private boolean inputEnded;
+  private boolean working;
+
+  /** The group of the last row read, and one of its rows. */
+  private @Nullable Group current;
+
+  private Page currentPage = new Page(0);
+  private int currentPosition;
+
+  GateOperator(GroupGate node, OpenGroups groups, OperatorContext context) {
+    List<SqlType> types = node.input().types();
+    this.groups = groups;
+    order =
+        new RowOrder(
+            types, node.keys().stream().map(key -> new SortKey(key, false, false)).toList());
+    keys = new RowCodec(types, node.keys());
+    rows = new RowCodec(types, IntStream.range(0, types.size()).boxed().toList());
+    memory = context.memory();
+    maxBytes = (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE);
+  }
+
+  @Override
+  public boolean needsInput() {
+    return input == null;
+  }
+
+  @Override
+  public void addInput(Page page) {
+    input = page;
+    position = 0;
+  }
+
+  @Override
+  public void finish() {
+    inputEnded = true;
+  }
+
+  @Override
+  public @Nullable Page getOutput() {
+    working = read();
+    List<byte[]> sent = new ArrayList<>();
+    List<Long> numbers = new ArrayList<>();
+    groups.send(
+        PAGE_BYTES,
+        (group, row) -> {
+          sent.add(row);
+          numbers.add(group.number);
+        });
+    memory.forceResize(groups.bytes());
+    return sent.isEmpty()
+        ? null
+        : new Page(sent.size(), rows.decode(sent))
+            .appendColumn(Values.block(SqlType.BIGINT, numbers));
+  }
+
+  /** Reads as much of the input as there is room and demand for, and says whether any. */
+  private boolean read() {
+    Page page = input;
+    if (page == null) {
+      return inputEnded && endGroup();
+    }
+    int start = position;
+    for (; position < page.getPositionCount(); position++) {
+      if (current != null && order.compare(currentPage, currentPosition, page, position) != 0) {
+        endGroup();
+      }
+      if (current != null && current.hasMatch()) {
+        continue;
+      }
+      if (!hasRoom() || (current == null && !groups.canOpen())) {
+        return position > start;
+      }
+      if (current == null) {
+        current = groups.open(keys.encode(page, position));
+        currentPage = page;
+        currentPosition = position;
+      }
+      groups.park(current, rows.encode(page, position));
+    }
+    input = null;
+    return true;
+  }
+
+  private boolean hasRoom() {
+    return !groups.canShrink() || (groups.bytes() <= maxBytes && memory.tryResize(groups.bytes()));
+  }
+
+  private boolean endGroup() {
+    if (current == null) {
+      return false;
+    }
+    groups.end(current);
+    current = null;
+    return true;
+  }
+
+  @Override
+  public boolean isWorking() {
+    return working;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return inputEnded && input == null && current == null && !groups.hasParkedRows();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.lanternfish.exec.match;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.page.RowCodec;
+import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.Limit;
+import io.trino.spi.Page;
+import io.trino.spi.type.BigintType;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Tells each group how its rows' tests came out, and puts out the groups that are decided. */
+final class MatchOperator implements Operator {
+  private final OpenGroups groups;
+  private final RowCodec keys;
+  private boolean inputEnded;
+
+  /** A new one earns the driver another turn, in which the gate can open more groups. */
+  private CompletableFuture<?> raised = NOT_BLOCKED;
+
+  MatchOperator(FirstMatch node, OpenGroups groups) {
+    this.groups = groups;
+    keys = new RowCodec(node.gate().types(), node.gate().keys());
+  }
+
+  @Override
+  public boolean needsInput() {
+    return !groups.hasResult();
+  }
+
+  @Override
+  public void addInput(Page page) {
+    for (int row = 0; row < page.getPositionCount(); row++) {
+      groups.answer(
+          BigintType.BIGINT.getLong(page.getBlock(0), row),
+          (Boolean) Values.read(SqlType.BOOLEAN, page.getBlock(1), row));
+    }
+  }
+
+  @Override
+  public void finish() {
+    inputEnded = true;
+  }
+
+  @Override
+  public @Nullable Page getOutput() {
+    List<Group> decided = groups.take(GateOperator.PAGE_BYTES);
+    return decided.isEmpty()
+        ? null
+        : new Page(decided.size(), keys.decode(decided.stream().map(group -> group.keys).toList()))
+            .appendColumn(
+                Values.block(SqlType.BOOLEAN, decided.stream().map(Group::result).toList()));
+  }
+
+  @Override
+  public long pace(long lackingRows) {
+    if (groups.want(lackingRows)) {
+      raised = CompletableFuture.completedFuture(null);
+    }
+    return Limit.ALL;
+  }
+
+  @Override
+  public CompletableFuture<?> blocked() {
+    return raised;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return inputEnded && !groups.hasResult();
+  }
+}

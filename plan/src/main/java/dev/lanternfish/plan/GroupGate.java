@@ -1,0 +1,21 @@
+package dev.lanternfish.plan;
+
+import dev.lanternfish.core.type.SqlType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Lets through the rows that the {@link FirstMatch} above still needs, each with its group's number
+ * as a last column. Rows that are equal in the keys are a group, and arrive together.
+ */
+public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode {
+  @Override
+  public List<SqlType> types() {
+    return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT)).toList();
+  }
+
+  @Override
+  public List<PlanNode> inputs() {
+    return List.of(input);
+  }
+}

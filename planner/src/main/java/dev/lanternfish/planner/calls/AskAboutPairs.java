@@ -1,0 +1,154 @@
+package dev.lanternfish.planner.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.subquery.DomainJoin;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Plans a join that has a model in its condition and must know which pairs match before it puts out
+ * a row. Only the pairs that pass the other conditions are asked about. Where any match will do, as
+ * for EXISTS, a row's pairs are asked about only until one passes.
+ */
+record AskAboutPairs(Rel.Join join, Estimator estimator) {
+  /** This many pairs can be tried one by one in a few seconds. */
+  static final double FEW_PAIRS = 10_000_000;
+
+  /** Left rows that share their values list the same partners again, up to this many times. */
+  private static final double MAX_REPEATS = 10;
+
+  /** Takes the join's left side with what is deferred of it. */
+  Deferred apply(Deferred left, Demand demand) {
+    List<Term> conjuncts = Logic.conjuncts(join.condition());
+    List<Variable> linking =
+        List.copyOf(
+            Sets.intersection(
+                Terms.variables(conjuncts.stream().filter(this::isAboutPairs).toList()),
+                Rels.variables(join.left())));
+    if (Rels.showsRight(join.kind())
+        || linking.isEmpty()
+        || conjuncts.stream().anyMatch(this::nullMatters)) {
+      return left.over(asSubquery(conjuncts, false));
+    }
+    CostlyConditions conditions = CostlyConditions.of(conjuncts);
+    return (demand.limited() || !left.predicates().isEmpty()) && canList(conditions, linking)
+        ? rowByRow(left, conditions, linking)
+        : left.over(asSubquery(conjuncts, true));
+  }
+
+  private boolean isAboutPairs(Term conjunct) {
+    return Terms.hasCalls(conjunct) || Terms.uses(conjunct, Rels.variables(join.right()));
+  }
+
+  private boolean nullMatters(Term conjunct) {
+    return join.kind() == JoinKind.MARK && !Logic.isTwoValued(conjunct);
+  }
+
+  private boolean canList(CostlyConditions conditions, List<Variable> linking) {
+    Estimate left = estimator.of(join.left());
+    Rel pairs =
+        new Rel.Join(JoinKind.INNER, join.left(), join.right(), Logic.and(conditions.cheap()));
+    return estimator.of(pairs).rows() <= FEW_PAIRS
+        || left.rows() <= left.distinct(List.copyOf(linking)) * MAX_REPEATS;
+  }
+
+  /**
+   * Makes each left row a group of its pairs, so the rows stream and a LIMIT can stop them. A left
+   * row's own model predicates are asked first, since they take one call.
+   */
+  private Deferred rowByRow(Deferred left, CostlyConditions conditions, List<Variable> linking) {
+    // The groups' keys are the variables that nodes above know, so the rows get new ones.
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Rel rows = Rels.copy(join.left(), renamed);
+    List<Assignment> keys = new ArrayList<>();
+    Sets.union(new LinkedHashSet<>(linking), Rels.variables(join.left()))
+        .forEach(
+            variable -> keys.add(new Assignment(variable, requireNonNull(renamed.get(variable)))));
+    Variable copy = new Variable("copy", SqlType.BIGINT);
+    Rel numbered =
+        Rels.numbered(
+            rows,
+            keys.stream().limit(linking.size()).map(Assignment::value).toList(),
+            List.of(),
+            copy);
+    keys.add(new Assignment(copy.fresh(), copy));
+
+    boolean semi = join.kind() == JoinKind.SEMI;
+    Assignment present = Assignment.of("present", Logic.TRUE);
+    Rel pairs =
+        new Rel.Join(
+            semi ? JoinKind.INNER : JoinKind.LEFT,
+            numbered,
+            semi ? join.right() : new Rel.Compute(join.right(), List.of(present)),
+            Terms.substitute(Logic.and(conditions.cheap()), renamed));
+    List<Term> tests = new ArrayList<>(semi ? List.of() : List.of(present.variable()));
+    tests.addAll(left.predicates());
+    tests.addAll(conditions.costly());
+    Variable found =
+        Objects.requireNonNullElseGet(join.mark(), () -> new Variable("found", SqlType.BOOLEAN));
+    Rel tested = AnyRow.passes(pairs, keys, Terms.substitute(Logic.and(tests), renamed), found);
+    return switch (join.kind()) {
+      case SEMI -> new Deferred(new Rel.Filter(tested, found), left.values(), List.of());
+      case ANTI -> left.over(new Rel.Filter(tested, Logic.not(found)));
+      default -> left.over(tested);
+    };
+  }
+
+  /**
+   * Moves the condition into the right side, as in a correlated subquery, which then runs once for
+   * the distinct values of the left.
+   */
+  private Rel asSubquery(List<Term> conjuncts, boolean anyMatchWillDo) {
+    List<Term> inJoin = new ArrayList<>();
+    List<Term> inFilter = new ArrayList<>();
+    List<Term> threeValued = new ArrayList<>();
+    for (Term conjunct : conjuncts) {
+      if (nullMatters(conjunct)) {
+        (Terms.hasCalls(conjunct) ? threeValued : inJoin).add(conjunct);
+      } else {
+        (isAboutPairs(conjunct) ? inFilter : inJoin).add(Logic.isTrue(conjunct));
+      }
+    }
+    Rel pairs =
+        anyMatchWillDo
+            ? oneRowIfAnyPasses(CostlyConditions.of(inFilter))
+            : Rels.filter(join.right(), inFilter);
+    if (!threeValued.isEmpty()) {
+      Assignment matches = Assignment.of("matches", Logic.and(threeValued));
+      pairs = new Rel.Compute(pairs, List.of(matches));
+      inJoin.add(matches.variable());
+    }
+    Rel.Join lateral = Rels.rejoin(join, join.left(), pairs, inJoin);
+    return Rels.isLateral(lateral) ? DomainJoin.apply(lateral) : lateral;
+  }
+
+  private Rel oneRowIfAnyPasses(CostlyConditions conditions) {
+    Variable found = new Variable("found", SqlType.BOOLEAN);
+    // With a key, no rows give no group, which spares a second read of the left side.
+    return new Rel.Filter(
+        AnyRow.passes(
+            Rels.filter(join.right(), conditions.cheap()),
+            List.of(Assignment.of("any", Logic.TRUE)),
+            Logic.and(conditions.costly()),
+            found),
+        found);
+  }
+}
