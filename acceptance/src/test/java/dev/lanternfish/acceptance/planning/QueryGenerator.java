@@ -44,6 +44,88 @@ final class QueryGenerator {
         !stopsEarly && usesInPredicates <= 1);
   }
 
+  /** A query in which a LIMIT, a HAVING or a first match makes some answers needless. */
+  Generated nextWithEarlyStop() {
+    Source rows = source(random.nextInt(2), List.of());
+    for (int shapes = 1 + random.nextInt(3); shapes > 0; shapes--) {
+      rows = derived(earlyStop(rows), false, 0);
+    }
+    String order = pick("k, g, s, t", "k DESC, t, g, s", "g NULLS FIRST, k, s, t", "-k, s, t, g");
+    boolean ordered = random.nextInt(4) > 0;
+    // Without an order, any rows will do, and only their number can be compared.
+    return new Generated(
+        (ordered ? "SELECT * FROM %s ORDER BY " + order + "%s" : "SELECT 1 FROM %s%s")
+            .formatted(rows.sql, random.nextInt(6) == 0 ? "" : limit(true)),
+        ordered,
+        false);
+  }
+
+  private String earlyStop(Source rows) {
+    List<Source> scope = List.of(rows);
+    Source other = source(random.nextInt(2), List.of());
+    List<Source> both = List.of(other, rows);
+    String test = call("ai_filter(%s, 'urgent?')", 1, both);
+    String ownTest = call("ai_filter(%s, 'urgent?')", 1, scope);
+    String label = call("ai_classify(%s, ARRAY['bug', 'billing', 'other'])", 1, scope);
+    String where =
+        "SELECT * FROM %s WHERE %s"
+            .formatted(
+                rows.sql,
+                pick("", "", ownTest + " AND ", condition(1, scope) + pick(" AND ", " OR ")));
+    String summary = call("ai_summarize(%s)", 1, scope);
+    return switch (random.nextInt(9)) {
+      case 0, 1 ->
+          "%s %s EXISTS (SELECT FROM %s WHERE %s %s %s AND %s)"
+              .formatted(
+                  where,
+                  pick("", "NOT"),
+                  other.sql,
+                  number(List.of(other)),
+                  pick("=", "=", "<"),
+                  number(scope),
+                  test);
+      case 2 ->
+          "%s %s %s IN (SELECT %s FROM %s WHERE %s)"
+              .formatted(where, number(scope), pick("", "NOT"), pick("k", "g"), other.sql, test);
+      case 3 ->
+          "%s %s %s IN (SELECT s FROM teams%s)"
+              .formatted(where, label, pick("", "NOT"), pick("", " WHERE k < 4"));
+      case 4 ->
+          "SELECT %1$s.k, %1$s.g, %1$s.s, team.t FROM %2$s %3$s JOIN teams team ON team.s = %4$s%5$s"
+              .formatted(
+                  rows.alias,
+                  rows.sql,
+                  pick("", "", "LEFT"),
+                  label,
+                  pick(
+                      "",
+                      "",
+                      " WHERE " + ownTest,
+                      " WHERE ai_filter(team.t || %s.s, 'urgent?')".formatted(rows.alias)));
+      case 5 ->
+          "SELECT k, g, s, regexp_split_to_table(%s, '[a-c]') AS t FROM %s"
+              .formatted(summary, rows.sql);
+      case 6 ->
+          pick(
+                  "SELECT DISTINCT g AS k, k %% 2 AS g, 'a' AS s, 'b' AS t FROM %s WHERE %s",
+                  "SELECT g AS k, 1 AS g, 'a' AS s, (bool_or(%2$s))::text AS t FROM %1$s GROUP BY 1")
+              .formatted(rows.sql, ownTest);
+      case 7 ->
+          "SELECT g AS k, count(*)::int AS g, min(%s) AS s, max(t) AS t FROM %s GROUP BY %s%s"
+              .formatted(
+                  summary,
+                  rows.sql,
+                  pick("g", "g", "g, " + label, "ROLLUP (g)"),
+                  pick("", " HAVING count(*) > 2", " HAVING sum(k) % 2 = 0 AND min(s) < 'u'"));
+      default ->
+          "SELECT * FROM (SELECT k, (sum(k) OVER same)::int AS g, s, max(%s) OVER same AS t FROM %s WINDOW same AS (PARTITION BY g)) w%s"
+              .formatted(
+                  summary,
+                  rows.sql,
+                  pick("", " WHERE g % 3 = 0", " WHERE g IN (SELECT k * 2 FROM notes)"));
+    };
+  }
+
   private String limit(boolean overModelPredicate) {
     stopsEarly |= overModelPredicate;
     return " LIMIT " + (1 + random.nextInt(8)) + pick("", " OFFSET 3");

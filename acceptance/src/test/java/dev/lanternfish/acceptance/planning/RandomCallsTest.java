@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -45,12 +46,24 @@ class RandomCallsTest {
 
   @TestFactory
   Stream<DynamicTest> agreesWithTheReference() {
-    return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-        .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> check(seed)));
+    return seeds(QueryGenerator::next);
   }
 
-  private static void check(int seed) throws SQLException {
-    QueryGenerator.Generated query = new QueryGenerator(seed).next();
+  @TestFactory
+  Stream<DynamicTest> stoppingEarlyLosesNoRow() {
+    return seeds(QueryGenerator::nextWithEarlyStop);
+  }
+
+  private static Stream<DynamicTest> seeds(
+      Function<QueryGenerator, QueryGenerator.Generated> kind) {
+    return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .mapToObj(
+            seed ->
+                DynamicTest.dynamicTest(
+                    "seed " + seed, () -> check(seed, kind.apply(new QueryGenerator(seed)))));
+  }
+
+  private static void check(int seed, QueryGenerator.Generated query) throws SQLException {
     String description = "seed " + seed + ": " + query.sql();
     List<List<String>> expected = reference.rows(query.sql());
     CLUSTER.gateway().reset();
