@@ -31,6 +31,8 @@ public final class Asker {
   /** Keeps a flood of asks from delaying the loop's paced sends. */
   private static final int ASKS_PER_TURN = 1024;
 
+  private static final long GATHER_MILLIS = 1;
+
   final EventLoop loop;
   final Accounts accounts;
   final HotAnswers hotAnswers = new HotAnswers();
@@ -69,13 +71,19 @@ public final class Asker {
     }
   }
 
+  /** A driver submits many asks in a row, and would otherwise wake the loop for every few. */
   private void drain() {
-    for (int turn = 0; turn < ASKS_PER_TURN && inbox.poll() instanceof Ask ask; turn++) {
+    int taken = 0;
+    for (; taken < ASKS_PER_TURN && inbox.poll() instanceof Ask ask; taken++) {
       if (!ask.isDone()) {
         ask.inquiry.route(ask);
       } else if (ask.lane != null) {
         ask.lane.withdraw(ask);
       }
+    }
+    if (taken > 0) {
+      loop.schedule(this::drain, taken == ASKS_PER_TURN ? 0 : GATHER_MILLIS, TimeUnit.MILLISECONDS);
+      return;
     }
     draining.set(false);
     if (!inbox.isEmpty()) {

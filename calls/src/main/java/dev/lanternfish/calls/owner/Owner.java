@@ -110,7 +110,7 @@ public final class Owner {
       // A decoded frame's text is the whole of its array.
       flight = new Flight(this, ask.key(), inlet.prompt(site), ask.text().byteArray(), site.tenant);
       flights.put(ask.key(), flight);
-      answers.lookUp(site.shelf, flight);
+      site.lookUp(flight);
     }
     flight.join(new Waiter(inlet, ask.id(), site, flight, now));
   }
@@ -129,7 +129,7 @@ public final class Owner {
         callSite,
         _ -> {
           Dispatcher dispatcher = gateways.dispatcher(callSite.model().gateway());
-          Site site = new Site(tenant, callSite, dispatcher, answers);
+          Site site = new Site(tenant, callSite, dispatcher, answers, flusher);
           dispatcher.add(site);
           return site;
         });

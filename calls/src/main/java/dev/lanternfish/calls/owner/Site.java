@@ -5,6 +5,7 @@ import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.books.Tally;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
@@ -37,19 +38,25 @@ final class Site {
   final Model model;
   final Tally tally;
   final ModelPath path;
-  final Shelf shelf;
   final Set<Inlet> inlets = new HashSet<>();
   final Set<Request> watched = new LinkedHashSet<>();
   private final CallSite callSite;
   private final Dispatcher dispatcher;
   private final AnswerStore answers;
+  private final Shelf shelf;
+  private final Lookups lookups;
   private final Deque<Flight> queue = new ArrayDeque<>();
   private final Deque<Request> stragglers = new ArrayDeque<>();
   private @Nullable Prompt latestPrompt;
   private @Nullable SqlException failure;
   private boolean everAnswered;
 
-  Site(Tenant tenant, CallSite callSite, Dispatcher dispatcher, AnswerStore answers) {
+  Site(
+      Tenant tenant,
+      CallSite callSite,
+      Dispatcher dispatcher,
+      AnswerStore answers,
+      Flusher flusher) {
     this.tenant = tenant;
     this.callSite = callSite;
     this.dispatcher = dispatcher;
@@ -58,6 +65,7 @@ final class Site {
     tally = tenant.account.tally(callSite);
     path = dispatcher.path(model);
     shelf = Shelf.of(model);
+    lookups = new Lookups(answers, shelf, flusher);
   }
 
   StatementContext statement() {
@@ -69,6 +77,10 @@ final class Site {
       latestPrompt = new Prompt(callSite.function(), model, options);
     }
     return latestPrompt;
+  }
+
+  void lookUp(Flight flight) {
+    lookups.add(flight, backlog());
   }
 
   /** How the statement may use a stored answer, or null if it may not. */

@@ -24,8 +24,11 @@ final class AskWindow {
 
   private static final double CEILING_SECONDS = 120;
 
-  /** Stored answers say nothing about the quota, so they open the window only this far. */
-  private static final double REPLAY_ROWS = 2048;
+  /**
+   * Stored answers say nothing about the quota, so they open the window only this far. While no
+   * other kind comes it is also no wider, since more rows would only fall out of the CPU's caches.
+   */
+  private static final long REPLAY_ROWS = 2048;
 
   private static final double GUESSED_REQUESTS_PER_SECOND = 1000;
   private static final double GUESSED_TOKENS_PER_ROW = 200;
@@ -35,6 +38,7 @@ final class AskWindow {
   private final double floor;
   private final double ceiling;
   private double rows;
+  private long freeInARow;
 
   /**
    * @param rowsPerSecond what the quota allows all the tasks together
@@ -73,7 +77,8 @@ final class AskWindow {
   }
 
   long rows() {
-    return (long) rows;
+    boolean replaying = freeInARow >= REPLAY_ROWS;
+    return (long) (replaying ? Math.min(rows, Math.max(subBatch, REPLAY_ROWS)) : rows);
   }
 
   /**
@@ -84,6 +89,7 @@ final class AskWindow {
    *     learns nothing about whether it could be larger.
    */
   void answered(long answers, long paid, long waitingRows, long queueMillis) {
+    freeInARow = paid == 0 ? freeInARow + answers : 0;
     double change = 0;
     if (queueMillis > LONG_QUEUE_MILLIS) {
       change = -0.25 * paid;

@@ -30,14 +30,18 @@ final class Inbox {
   private final Signal arrived = new Signal();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private int openCalls;
-  private boolean woken;
+
+  /** Whether the driver may take the complete rows. If it may not, a pause is running. */
+  private boolean due;
+
+  private boolean pausing;
 
   /** Takes a row that is about to make this many calls, perhaps none. */
   synchronized void expect(WaitingRow row, int calls) {
     row.openCalls = calls;
     openCalls += calls;
     if (calls == 0) {
-      complete.add(row);
+      complete(row);
     }
   }
 
@@ -47,33 +51,46 @@ final class Inbox {
       arrived.fire();
       return;
     }
-    boolean busy;
+    boolean wake;
     synchronized (this) {
       row.answers[question] = answer;
       openCalls--;
-      if (--row.openCalls > 0) {
-        return;
-      }
-      complete.add(row);
-      busy = openCalls >= BUSY_CALLS && complete.size() < openCalls / CALLS_PER_WAITING_ROW;
-      if (complete.size() > 1 && (busy || woken)) {
-        return;
-      }
-      woken = !busy;
+      wake = --row.openCalls == 0 && complete(row);
     }
-    if (busy) {
-      AFTER_A_PAUSE.execute(arrived::fire);
-    } else {
+    if (wake) {
       arrived.fire();
     }
   }
 
-  /** Takes complete rows up to either bound, and at least one if there is any. */
+  /** Says whether this row made the complete ones due. */
+  private boolean complete(WaitingRow row) {
+    complete.add(row);
+    if (due) {
+      return false;
+    }
+    due = openCalls < BUSY_CALLS || complete.size() >= openCalls / CALLS_PER_WAITING_ROW;
+    if (!due && !pausing) {
+      pausing = true;
+      AFTER_A_PAUSE.execute(this::endPause);
+    }
+    return due;
+  }
+
+  private void endPause() {
+    synchronized (this) {
+      pausing = false;
+      due = !complete.isEmpty();
+    }
+    arrived.fire();
+  }
+
+  /** Takes rows that are due up to either bound, and at least one if there is any. */
   synchronized List<WaitingRow> take(int maxRows, long maxBytes) {
-    List<WaitingRow> rows = new ArrayList<>(Math.min(maxRows, complete.size()));
-    for (long bytes = 0; bytes < maxBytes && rows.size() < maxRows && !complete.isEmpty(); ) {
+    List<WaitingRow> rows = new ArrayList<>(due ? Math.min(maxRows, complete.size()) : 0);
+    for (long bytes = 0; due && bytes < maxBytes && rows.size() < maxRows; ) {
       rows.add(complete.remove());
       bytes += rows.getLast().bytes;
+      due = !complete.isEmpty();
     }
     return rows;
   }
@@ -87,7 +104,7 @@ final class Inbox {
 
   /** Done if there are rows to take. */
   synchronized CompletableFuture<Void> ready() {
-    return complete.isEmpty() ? arrived.next() : NOT_BLOCKED;
+    return due ? NOT_BLOCKED : arrived.next();
   }
 
   void wake() {

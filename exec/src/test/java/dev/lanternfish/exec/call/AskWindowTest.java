@@ -28,10 +28,16 @@ class AskWindowTest {
   }
 
   @Test
-  void storedAnswersOpenOnlyASmallWindow() {
+  void narrowsDuringAReplayUntilAnAnswerIsPaidFor() {
     window.answered(FLOOR, 0, FLOOR, 0);
-    assertThat(window.rows()).isEqualTo(FLOOR);
+    assertThat(window.rows()).isEqualTo(2048);
 
+    window.answered(100, 1, 2048, 0);
+    assertThat(window.rows()).isEqualTo(FLOOR);
+  }
+
+  @Test
+  void storedAnswersOpenOnlyASmallWindow() {
     AskWindow small = new AskWindow(50, 80, 16);
     for (int round = 0; round < 100; round++) {
       small.answered(small.rows(), 0, small.rows(), 0);
