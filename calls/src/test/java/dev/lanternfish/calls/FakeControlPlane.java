@@ -133,6 +133,9 @@ final class FakeControlPlane implements StatementLeases, Permits {
   }
 
   @Override
+  public void onFreeSlot(Runnable task) {}
+
+  @Override
   public long heaviestRequest() {
     return 1_000_000;
   }

@@ -26,6 +26,12 @@ public interface Permits {
   /** When to try again after a null: between 1 and 20 ms. Waking late by a few ms loses nothing. */
   long nanosUntilRetry(long tokens);
 
+  /**
+   * If max_in_flight is reached, runs the task once as soon as a request finishes, since no time
+   * can be given for that. It replaces an earlier task, and must only hand over.
+   */
+  void onFreeSlot(Runnable task);
+
   /** The most tokens that one request can have. A heavier one would never get a permit. */
   long heaviestRequest();
 

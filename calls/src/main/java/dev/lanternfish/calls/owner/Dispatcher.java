@@ -125,6 +125,10 @@ final class Dispatcher {
 
   private void pump() {
     pumpScheduled = false;
+    sendWhatMayGo();
+  }
+
+  private void sendWhatMayGo() {
     int unflushed = 0;
     while (queue.peek() instanceof Site site) {
       Step step = serve(site);
@@ -185,6 +189,7 @@ final class Dispatcher {
     Permits.Permit permit = permits.tryAcquire(tokens);
     if (permit == null) {
       pumpIn(Math.max(SHORTEST_SLEEP, permits.nanosUntilRetry(tokens)));
+      permits.onFreeSlot(() -> loop.execute(this::sendWhatMayGo));
       return Step.WAIT;
     }
     Attempt attempt = new Attempt(request, site, permit, worstCase, outcomes, meters);

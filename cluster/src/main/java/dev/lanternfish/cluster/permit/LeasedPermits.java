@@ -52,6 +52,7 @@ public final class LeasedPermits implements Permits {
   private long waitingTokens;
   private long fullAt = NEVER;
   private long leaseEnd = NEVER;
+  private @Nullable Runnable awaitingSlot;
   private volatile boolean reachable = true;
 
   public LeasedPermits(LongSupplier clock) {
@@ -119,6 +120,11 @@ public final class LeasedPermits implements Permits {
   public synchronized long nanosUntilRetry(long tokens) {
     long now = clock.getAsLong();
     return Math.clamp(readyAt(tokens, now) - now, SHORTEST_WAIT, LONGEST_WAIT);
+  }
+
+  @Override
+  public synchronized void onFreeSlot(Runnable task) {
+    awaitingSlot = room(Limit.IN_FLIGHT, clock.getAsLong()) > 0 ? null : task;
   }
 
   @Override
@@ -213,6 +219,10 @@ public final class LeasedPermits implements Permits {
           finished = true;
           delivered();
           meter(Limit.IN_FLIGHT).startCooling(1, 0);
+          if (awaitingSlot instanceof Runnable task) {
+            awaitingSlot = null;
+            task.run();
+          }
         }
       }
     }

@@ -3,14 +3,17 @@ package dev.lanternfish.cluster.simulation;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,23 @@ class GatewayChangesTest {
     }
     assertThat(taken).isEqualTo(3);
     assertThat(arrivalsIn(2)).isBetween(1950, 2050);
+  }
+
+  @Test
+  void aSenderThatWaitsForASlotIsToldOnce() {
+    commit(World.setQuota("other", new Quota(NONE, NONE, NONE, 1)));
+    String owner = coordinator().control.deal("other").orElseThrow().owner(0).name();
+    Permits permits = world.network.machine(owner).node().control.permits("other");
+    var told = new AtomicInteger();
+
+    Permits.Permit first = requireNonNull(permits.tryAcquire(1));
+    permits.onFreeSlot(told::incrementAndGet);
+    first.delivered();
+    assertThat(told).hasValue(0);
+
+    first.finished();
+    requireNonNull(permits.tryAcquire(1)).finished();
+    assertThat(told).hasValue(1);
   }
 
   /** Returns as soon as the statement would, which must be within a second. */
