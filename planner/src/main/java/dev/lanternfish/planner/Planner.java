@@ -13,6 +13,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.PaceCalls;
+import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.StatisticsSource;
@@ -121,6 +122,7 @@ public final class Planner {
         prune,
         SplitDistinctAggregates::apply,
         rel -> OrderJoins.apply(rel, estimator),
+        SkipDroppedGroups::apply,
         SkipUnjoinedGroups::apply,
         // The calls take their places last, so no other rule can move work above them.
         rel -> DeferCalls.apply(rel, readInPart, estimator),

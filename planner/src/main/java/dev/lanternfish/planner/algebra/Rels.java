@@ -2,7 +2,9 @@ package dev.lanternfish.planner.algebra;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -121,6 +123,13 @@ public final class Rels {
     return kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI && kind != Rel.JoinKind.MARK;
   }
 
+  public static boolean keepsEveryLeftRow(Rel.JoinKind kind) {
+    return kind != Rel.JoinKind.INNER
+        && kind != Rel.JoinKind.SEMI
+        && kind != Rel.JoinKind.ANTI
+        && kind != Rel.JoinKind.RIGHT;
+  }
+
   /** The relation's nodes, parents first, without those of subqueries. */
   public static List<Rel> nodes(Rel rel) {
     List<Rel> nodes = new ArrayList<>(List.of(rel));
@@ -179,7 +188,18 @@ public final class Rels {
   public static boolean isRepeatable(Rel rel) {
     return !anyTerm(rel, Terms::isVolatile)
         && nodes(rel).stream()
-            .noneMatch(node -> node instanceof Rel.Limit || node instanceof Rel.Window);
+            .noneMatch(
+                node ->
+                    node instanceof Rel.Limit
+                        || (node instanceof Rel.Window window
+                            && window.calls().stream().anyMatch(Rels::seesOrderOfTies)));
+  }
+
+  private static boolean seesOrderOfTies(Rel.WindowValue call) {
+    return Functions.goesByPosition(call.function())
+        || call.function().endsWith("_agg")
+        || call.function().endsWith("_value")
+        || call.frame().unit() == Window.Unit.ROWS;
   }
 
   public static boolean hasExactlyOneRow(Rel rel) {

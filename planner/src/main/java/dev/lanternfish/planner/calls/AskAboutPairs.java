@@ -38,24 +38,46 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** Takes the join's left side with what is deferred of it. */
   Deferred apply(Deferred left, Demand demand) {
     List<Term> conjuncts = Logic.conjuncts(join.condition());
+    if (Rels.showsRight(join.kind()) || conjuncts.stream().anyMatch(this::nullMatters)) {
+      return left.over(asSubquery(conjuncts, false));
+    }
     List<Variable> linking =
         List.copyOf(
             Sets.intersection(
-                Terms.variables(conjuncts.stream().filter(this::isAboutPairs).toList()),
+                Terms.variables(conjuncts.stream().filter(this::usesRight).toList()),
                 Rels.variables(join.left())));
-    if (Rels.showsRight(join.kind())
-        || linking.isEmpty()
-        || conjuncts.stream().anyMatch(this::nullMatters)) {
-      return left.over(asSubquery(conjuncts, false));
+    if (linking.isEmpty()) {
+      return left.over(unlinked(conjuncts));
     }
     CostlyConditions conditions = CostlyConditions.of(conjuncts);
-    return (demand.limited() || !left.predicates().isEmpty()) && canList(conditions, linking)
+    boolean betterByRow = demand.limited() || !left.predicates().isEmpty();
+    return !canRereadLeft() || (betterByRow && canList(conditions, linking))
         ? rowByRow(left, conditions, linking)
         : left.over(asSubquery(conjuncts, true));
   }
 
-  private boolean isAboutPairs(Term conjunct) {
-    return Terms.hasCalls(conjunct) || Terms.uses(conjunct, Rels.variables(join.right()));
+  private boolean usesRight(Term conjunct) {
+    return Terms.uses(conjunct, Rels.variables(join.right()));
+  }
+
+  private boolean canRereadLeft() {
+    return !Rels.anyTerm(join.left(), Terms::isVolatile);
+  }
+
+  /**
+   * One search of the right side serves all left rows, and is made only if one of them needs it.
+   */
+  private Rel unlinked(List<Term> conjuncts) {
+    List<Term> search = new ArrayList<>(conjuncts.stream().filter(this::usesRight).toList());
+    Term needed = Logic.and(conjuncts.stream().filter(conjunct -> !usesRight(conjunct)).toList());
+    Assignment needs = Assignment.of("needs", Logic.isTrue(needed));
+    if (!needed.equals(Logic.TRUE) && !Terms.isVolatile(needed) && canRereadLeft()) {
+      search.add(needs.variable());
+    }
+    return decorrelated(
+        new Rel.Compute(join.left(), List.of(needs)),
+        oneRowIfAnyPasses(CostlyConditions.of(search)),
+        List.of(Logic.isTrue(needs.variable())));
   }
 
   private boolean nullMatters(Term conjunct) {
@@ -124,7 +146,8 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
       if (nullMatters(conjunct)) {
         (Terms.hasCalls(conjunct) ? threeValued : inJoin).add(conjunct);
       } else {
-        (isAboutPairs(conjunct) ? inFilter : inJoin).add(Logic.isTrue(conjunct));
+        (Terms.hasCalls(conjunct) || usesRight(conjunct) ? inFilter : inJoin)
+            .add(Logic.isTrue(conjunct));
       }
     }
     Rel pairs =
@@ -136,7 +159,11 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
       pairs = new Rel.Compute(pairs, List.of(matches));
       inJoin.add(matches.variable());
     }
-    Rel.Join lateral = Rels.rejoin(join, join.left(), pairs, inJoin);
+    return decorrelated(join.left(), pairs, inJoin);
+  }
+
+  private Rel decorrelated(Rel left, Rel right, List<Term> conjuncts) {
+    Rel.Join lateral = Rels.rejoin(join, left, right, conjuncts);
     return Rels.isLateral(lateral) ? DomainJoin.apply(lateral) : lateral;
   }
 

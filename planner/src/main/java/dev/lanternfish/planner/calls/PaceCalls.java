@@ -117,7 +117,7 @@ public record PaceCalls(Estimator estimator) {
         || !estimator.of(join.right()).fitsOneTask(Rels.variables(join.right()))) {
       return Optional.empty();
     }
-    boolean drops = !pads && join.kind() != JoinKind.MARK;
+    boolean drops = !Rels.keepsEveryLeftRow(join.kind());
     return knownIn(join.left(), order)
         .flatMap(known -> pace(join.left(), known, drops ? Pace.AHEAD : pace))
         .map(

@@ -131,11 +131,8 @@ final class Domain {
       }
       case Rel.Join join when join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT -> {
         Set<Variable> left = Rels.variables(join.left());
-        boolean keepsEveryRow =
-            join.kind() == JoinKind.LEFT
-                || join.kind() == JoinKind.SINGLE
-                || join.kind() == JoinKind.MARK;
-        if ((keepsEveryRow || !exact)
+
+        if ((Rels.keepsEveryLeftRow(join.kind()) || !exact)
             && Collections.disjoint(needed, Sets.difference(Rels.variables(join), left))) {
           return superset(join.left(), needed, exact);
         }

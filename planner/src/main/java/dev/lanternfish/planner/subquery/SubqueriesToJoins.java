@@ -9,6 +9,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
@@ -104,10 +105,41 @@ public final class SubqueriesToJoins {
           && any.kind() == Term.Subquery.Kind.ANY
           && Logic.isTwoValued(any.value())) {
         joinAny(JoinKind.ANTI, any, null, List.of());
+      } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
+        notIn(any);
       } else {
         Term condition = replaceAll(conjunct, Lazy.Wanted.WHETHER_TRUE);
         input = new Rel.Filter(input, condition);
       }
+    }
+  }
+
+  /** Whether this is {@code x IN} a list that a model filters, and that may be read again. */
+  private static boolean isCostlyList(Term.Subquery any) {
+    return any.kind() == Term.Subquery.Kind.ANY
+        && !Terms.hasSubquery(any.value())
+        && !Terms.hasCalls(any.value())
+        && Equality.of(any.value()).isPresent()
+        && Terms.hasCalls(any)
+        && Rels.nodes(any.query()).stream()
+            .allMatch(
+                node ->
+                    node instanceof Rel.Filter
+                        || Rels.terms(node).stream().noneMatch(Terms::hasCalls))
+        && Rels.isRepeatable(any.query())
+        && !Terms.isVolatile(any.value());
+  }
+
+  /**
+   * NOT IN is three NOT EXISTS: of a row that either NULL makes unknown, and of an equal one. None
+   * of them needs the whole list.
+   */
+  private void notIn(Term.Subquery any) {
+    List<Term> tests =
+        new ArrayList<>(any.value().arguments().stream().map(Logic::isNull).toList());
+    tests.add(any.value());
+    for (Term test : tests) {
+      joinAny(JoinKind.ANTI, new Term.Subquery(any.kind(), any.query(), test), null, List.of());
     }
   }
 
