@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Members, leases and permits that all nodes share in memory, and that a test sets by hand. */
-final class FakeControlPlane implements StatementLeases, Permits {
+public final class FakeControlPlane implements StatementLeases, Permits {
   /** Each request takes one, and none comes back. */
   final Semaphore permits = new Semaphore(Integer.MAX_VALUE);
 
@@ -31,7 +31,7 @@ final class FakeControlPlane implements StatementLeases, Permits {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, Set<Listener>> granted = new ConcurrentHashMap<>();
 
-  void join(Member member) {
+  public void join(Member member) {
     members.add(member);
     listeners.forEach(Runnable::run);
   }
@@ -41,7 +41,7 @@ final class FakeControlPlane implements StatementLeases, Permits {
     listeners.forEach(Runnable::run);
   }
 
-  Cluster seenBy(Member self) {
+  public Cluster seenBy(Member self) {
     return new View(self);
   }
 

@@ -62,6 +62,7 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   private final Membership membership;
   private final LocalAnswers local;
   private final SegmentWriter writer;
+  private final Forwarder forwarder;
   private final ExecutorService disk = Executors.newSingleThreadExecutor(threads("answers"));
   private final ScheduledExecutorService background =
       Executors.newScheduledThreadPool(2, threads("answers-upkeep"));
@@ -91,6 +92,7 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
     writer = new SegmentWriter(store, local, limits.uploadBytes());
+    forwarder = new Forwarder(rpc, membership, local);
     background.scheduleAtFixedRate(writer::upload, 0, UPLOAD_MILLIS, TimeUnit.MILLISECONDS);
     background.scheduleWithFixedDelay(
         this::keepUnderCap, CAP_CHECK_SECONDS, CAP_CHECK_SECONDS, TimeUnit.SECONDS);
@@ -188,6 +190,7 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
           if (!entries.isEmpty()) {
             local.put(entries);
             writer.add(entries);
+            forwarder.forward(entries);
           }
           if (!asked.isEmpty()) {
             List<@Nullable Stored> found = local.get(keys);

@@ -9,9 +9,11 @@ import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** A node's asking side. What it holds is bounded by the buffers of the operators that ask. */
 public final class Asker {
   private static final long CHECK_MILLIS = 500;
+  private static final Method<String, Void> HELLO =
+      new Method<>("calls.hello", String.class, Void.class, Duration.ofMillis(CHECK_MILLIS));
 
   /** Keeps a flood of asks from delaying the loop's paced sends. */
   private static final int ASKS_PER_TURN = 1024;
@@ -51,6 +56,7 @@ public final class Asker {
     this.loop = loop;
     this.flusher = flusher;
     routes = new Routes(membership);
+    rpc.handle(HELLO, (_, _) -> CompletableFuture.runAsync(() -> {}, loop));
     loop.scheduleWithFixedDelay(this::check, CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -133,11 +139,24 @@ public final class Asker {
 
   private void check() {
     List.copyOf(links.values()).forEach(OwnerLink::check);
+    routes.avoided().forEach(this::forgiveIfItAnswers);
     if (routes.forgive()) {
       dealsChanged();
     } else {
       reroute();
     }
+  }
+
+  /** The fault may have been this node's own, and while routes differ, calls are not shared. */
+  private void forgiveIfItAnswers(Peer owner) {
+    rpc.call(owner, HELLO, "")
+        .thenRunAsync(
+            () -> {
+              if (routes.forgive(owner)) {
+                dealsChanged();
+              }
+            },
+            loop);
   }
 
   /** A stray whose request is open stays, and is recalled again in case that request fails. */

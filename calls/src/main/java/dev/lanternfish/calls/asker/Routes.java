@@ -48,6 +48,15 @@ final class Routes {
     forget();
   }
 
+  List<Peer> avoided() {
+    return List.copyOf(avoidedSince.keySet());
+  }
+
+  /** Says whether it was being avoided. */
+  boolean forgive(Peer owner) {
+    return avoidedSince.remove(owner) != null;
+  }
+
   /** Says whether any owner gets another chance. */
   boolean forgive() {
     long now = System.nanoTime();
