@@ -8,7 +8,6 @@ import dev.lanternfish.operators.Tasks.Memory;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.TopK;
-import dev.lanternfish.plan.Window;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -78,31 +77,5 @@ class SortTest {
                 .run(new TopK(tasks.input(TYPES, ROWS), KEYS, count), Memory.AMPLE, dir)
                 .equals(SORTED.subList(0, count)))
         .isTrue();
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aWindowSeesWholePartitionsWhateverFitsInMemory(Memory memory) {
-    List<List<Object>> rows =
-        LongStream.range(0, 90_000).mapToObj(i -> row(i % 30, i / 30)).toList();
-    Window.Frame ahead =
-        new Window.Frame(
-            Window.Unit.ROWS,
-            new Window.Bound(Window.BoundKind.CURRENT_ROW, null),
-            new Window.Bound(Window.BoundKind.UNBOUNDED_FOLLOWING, null),
-            Window.Exclusion.NO_OTHERS);
-    Window window =
-        new Window(
-            tasks.input(List.of(SqlType.INTEGER, SqlType.INTEGER), rows),
-            List.of(0),
-            List.of(new SortKey(1, true, true)),
-            List.of(new Window.Function("sum", List.of(1), null, ahead, SqlType.BIGINT)));
-    Tasks.assertSameRows(
-        tasks.run(window, memory, dir),
-        rows.stream()
-            .map(
-                row -> row(row.get(0), row.get(1), (Long) row.get(1) * ((Long) row.get(1) + 1) / 2))
-            .toList());
-    assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
   }
 }

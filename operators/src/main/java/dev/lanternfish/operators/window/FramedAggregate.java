@@ -2,6 +2,7 @@ package dev.lanternfish.operators.window;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -9,14 +10,16 @@ import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.accumulator.Accumulator;
 import dev.lanternfish.operators.accumulator.Accumulators;
+import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,108 +29,172 @@ import org.jspecify.annotations.Nullable;
  */
 final class FramedAggregate implements WindowFunction {
   private static final int BLOCK_ROWS = 256;
-
-  private final SortedRows rows;
-  private final Frames frames;
-  private final Supplier<Accumulator> create;
-  private final List<Vector> arguments;
-
-  private final @Nullable Vector filter;
+  private static final int BLOCKS_IN_LARGER = 16;
+  private static final int BYTES_PER_BLOCK = 400;
 
   /** All zeros: there is one group. */
-  private final int[] groups;
+  private static final int[] GROUPS = new int[Pages.MAX_ROWS];
 
-  /** Null if the aggregate cannot be split, or if splitting would change a float's rounding. */
+  private final Window.Function call;
+  private final CurrentRow row;
+  private final Frames frames;
+  private final List<SqlType> types;
+  private final ZoneId zone;
+
+  /**
+   * Null if no blocks are used: the frame only grows, the aggregate cannot be split, or splitting
+   * would change a float's rounding.
+   */
   private final @Nullable SqlType stateType;
 
-  private final Map<Integer, Vector> blockStates = new HashMap<>();
+  /** By the block's middle row, which is no other block's. */
+  private final NavigableMap<Long, Vector> blockStates = new TreeMap<>();
+
+  /** What the current row's frame still lacks. */
+  private final Deque<Frames.Span> missing = new ArrayDeque<>();
+
+  private long begunRow = -1;
   private Accumulator accumulator;
   private Frames.Span covered = new Frames.Span(-1, -1);
+  private boolean changed;
   private @Nullable Object result;
 
-  FramedAggregate(Window.Function call, SortedRows rows, Frames frames, ZoneId zone) {
-    this.rows = rows;
+  FramedAggregate(
+      Window.Function call, List<SqlType> inputTypes, CurrentRow row, Frames frames, ZoneId zone) {
+    this.call = call;
+    this.row = row;
     this.frames = frames;
-    arguments = call.arguments().stream().map(rows::column).toList();
-    List<SqlType> types = arguments.stream().map(Vector::type).toList();
-    create =
-        () -> {
-          Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
-          created.growTo(1);
-          return created;
-        };
-    stateType =
-        call.type().layout() == Layout.DOUBLE && !Set.of("min", "max").contains(call.function())
-            ? null
-            : Functions.aggregateStateType(call.function(), types);
-    groups = new int[rows.size()];
-    filter = call.filter() == null ? null : rows.column(call.filter());
-    accumulator = create.get();
+    this.types = Pages.types(inputTypes, call.arguments());
+    this.zone = zone;
+    boolean onlyGrows =
+        call.frame().start().kind() == Window.BoundKind.UNBOUNDED_PRECEDING
+            && call.frame().exclusion() == Window.Exclusion.NO_OTHERS;
+    boolean rounds =
+        call.type().layout() == Layout.DOUBLE && !Set.of("min", "max").contains(call.function());
+    stateType = onlyGrows || rounds ? null : Functions.aggregateStateType(call.function(), types);
+    accumulator = newAccumulator();
   }
 
   @Override
-  public @Nullable Object at(int row) {
-    List<Frames.Span> frame = frames.at(row);
-    Frames.Span first = frame.getFirst();
-    if (frame.size() == 1 && first.equals(covered)) {
-      return result;
+  public boolean prepare() {
+    if (begunRow != row.number()) {
+      if (!frames.seek()) {
+        return false;
+      }
+      begunRow = row.number();
+      begin(frames.spans());
     }
-    if (frame.size() == 1 && first.start() == covered.start() && first.end() > covered.end()) {
-      add(accumulator, covered.end(), first.end());
-    } else {
-      accumulator = create.get();
-      frame.forEach(this::addInBlocks);
+    while (!missing.isEmpty() && !row.hasWorkedEnough()) {
+      Frames.Span span = missing.removeFirst();
+      long next = span.start() + addFirstOf(span);
+      if (next < span.end()) {
+        missing.addFirst(new Frames.Span(next, span.end()));
+      }
     }
-    covered = first;
-    result = accumulator.result(0);
-    rows.addWork(accumulator.bytes() / Long.BYTES);
+    return missing.isEmpty();
+  }
+
+  @Override
+  public @Nullable Object value() {
+    if (changed) {
+      result = accumulator.result(0);
+      changed = false;
+    }
+    row.addWork(accumulator.bytes() / Long.BYTES);
     return result;
   }
 
-  private void addInBlocks(Frames.Span span) {
-    int next = span.start();
-    while (next < span.end()) {
-      // The largest block that starts here and ends within the span. Each size is 16 of the one
-      // before.
-      int size = 0;
-      for (long larger = BLOCK_ROWS;
-          stateType != null && next % larger == 0 && next + larger <= span.end();
-          larger *= 16) {
-        size = (int) larger;
-      }
-      if (size == 0) {
-        size = Math.min(span.end() - next, BLOCK_ROWS - next % BLOCK_ROWS);
-        add(accumulator, next, next + size);
-      } else {
-        accumulator.merge(new int[1], blockState(next, size));
-        rows.addWork(16);
-      }
-      next += size;
+  @Override
+  public long bytes() {
+    return accumulator.bytes() + (long) blockStates.size() * BYTES_PER_BLOCK;
+  }
+
+  private void begin(List<Frames.Span> frame) {
+    Frames.Span first = frame.getFirst();
+    boolean grows =
+        frame.size() == 1 && first.start() == covered.start() && first.end() >= covered.end();
+    changed = !grows || first.end() > covered.end();
+    if (!grows) {
+      accumulator = newAccumulator();
     }
+    for (Frames.Span span : grows ? List.of(new Frames.Span(covered.end(), first.end())) : frame) {
+      if (span.size() > 0) {
+        missing.add(span);
+      }
+    }
+    while (!blockStates.isEmpty() && blockStates.firstKey() < first.start()) {
+      blockStates.pollFirstEntry();
+    }
+    covered = first;
   }
 
-  private Vector blockState(int start, int size) {
-    // A block's middle row belongs to no other block as its middle.
-    return blockStates.computeIfAbsent(
-        start + size / 2,
-        _ -> {
-          Accumulator block = create.get();
-          add(block, start, start + size);
-          SqlType type = requireNonNull(stateType);
-          return Vector.of(type, Values.block(type, Collections.singletonList(block.state(0))));
-        });
+  /** Adds a block or some rows from the start of the span, and returns how many rows that was. */
+  private long addFirstOf(Frames.Span span) {
+    long start = span.start();
+    if (stateType == null || start % BLOCK_ROWS != 0 || span.size() < BLOCK_ROWS) {
+      return addRows(
+          accumulator,
+          start,
+          stateType == null
+              ? span.end()
+              : Math.min(span.end(), start + BLOCK_ROWS - start % BLOCK_ROWS));
+    }
+    // A larger block is made from smaller ones, once the last of those is there.
+    long size = BLOCK_ROWS;
+    for (long larger = size * BLOCKS_IN_LARGER;
+        start % larger == 0
+            && larger <= span.size()
+            && blockStates.containsKey(start + larger - size / 2);
+        larger *= BLOCKS_IN_LARGER) {
+      size = larger;
+    }
+    merge(accumulator, start, size);
+    return size;
   }
 
-  private void add(Accumulator target, int from, int to) {
-    if (filter == null) {
-      target.add(groups, arguments, from, to);
+  private void merge(Accumulator target, long start, long size) {
+    Vector state = blockStates.get(start + size / 2);
+    if (state == null) {
+      Accumulator block = newAccumulator();
+      for (long next = start; next < start + size; ) {
+        if (size == BLOCK_ROWS) {
+          next += addRows(block, next, start + size);
+        } else {
+          merge(block, next, size / BLOCKS_IN_LARGER);
+          next += size / BLOCKS_IN_LARGER;
+        }
+      }
+      SqlType type = requireNonNull(stateType);
+      state = Vector.of(type, Values.block(type, Collections.singletonList(block.state(0))));
+      blockStates.put(start + size / 2, state);
+    }
+    target.merge(GROUPS, state);
+    row.addWork(BLOCKS_IN_LARGER);
+  }
+
+  /** Adds those of the rows that lie in the first one's chunk, and returns how many that is. */
+  private int addRows(Accumulator target, long start, long end) {
+    Chunk chunk = row.rows().chunkOf(start);
+    List<Vector> columns = row.rows().contents(chunk).columns();
+    List<Vector> arguments = Lists.transform(call.arguments(), columns::get);
+    int from = (int) (start - chunk.firstRow);
+    int to = (int) (Math.min(end, chunk.endRow) - chunk.firstRow);
+    if (call.filter() == null) {
+      target.add(GROUPS, arguments, from, to);
     } else {
-      for (int row = from; row < to; row++) {
-        if (Boolean.TRUE.equals(filter.get(row))) {
-          target.add(groups, arguments, row, row + 1);
+      for (int position = from; position < to; position++) {
+        if (Boolean.TRUE.equals(columns.get(call.filter()).get(position))) {
+          target.add(GROUPS, arguments, position, position + 1);
         }
       }
     }
-    rows.addWork(to - from);
+    row.addWork(to - from);
+    return to - from;
+  }
+
+  private Accumulator newAccumulator() {
+    Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
+    created.growTo(1);
+    return created;
   }
 }

@@ -5,7 +5,6 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
@@ -15,108 +14,121 @@ import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.Window;
 import io.trino.spi.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts rows by partition and order, and computes the functions over whole partitions, which must
- * fit in memory.
+ * Sorts rows by partition and order, and computes the functions for each partition once it is
+ * complete.
  */
 public final class Windowing implements Stage {
-  private static final int BYTES_PER_ROW_AND_FUNCTION = 48;
+  private static final long CHUNK_BYTES = 256 << 10;
 
   private final Window node;
-  private final List<SqlType> types;
-  private final OperatorContext context;
-  private final Reservation partitionMemory;
-  private final List<SortKey> partitionKeys;
-  private final RowOrder partitionOrder;
-  private final Sorter sorter;
-  private final RowBuffer held;
-  private @Nullable Page lastRow;
+  private final @Nullable Sorter sorter;
+  private final RowBuffer arriving;
+  private final SortedRows rows;
+  private final CurrentRow current;
+  private final List<WindowFunction> functions;
+  private final Reservation functionMemory;
+  private long next;
 
   public Windowing(Window node, OperatorContext context) {
     this.node = node;
-    this.types = node.input().types();
-    this.context = context;
-    this.partitionMemory = context.memory();
-    partitionKeys =
+    List<SqlType> types = node.input().types();
+    List<SortKey> partitionKeys =
         node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
-    partitionOrder = new RowOrder(types, partitionKeys);
+    List<SortKey> keys = Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList();
     sorter =
-        new Sorter(
-            types,
-            Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList(),
-            context,
-            context.task().memory().reserve());
-    held = new RowBuffer(types);
+        keys.isEmpty() ? null : new Sorter(types, keys, context, context.task().memory().reserve());
+    arriving = new RowBuffer(types);
+    rows = new SortedRows(types, partitionKeys, keys, context);
+    current = new CurrentRow(rows);
+    functions =
+        node.functions().stream()
+            .map(call -> WindowFunction.create(call, node, current, context.statement().timeZone()))
+            .toList();
+    functionMemory = context.task().memory().reserve();
   }
 
   @Override
   public Iterator<Page> add(Page page) {
-    return sorter.add(page);
+    return sorter == null ? addSorted(page) : sorter.add(page);
   }
 
   @Override
   public Iterator<Page> finish() {
-    return Pages.then(Pages.flatMap(sorter.finish(), this::addSorted), () -> compute(held.take()));
+    Iterator<Page> sorted =
+        sorter == null ? Pages.none() : Pages.flatMap(sorter.finish(), this::addSorted);
+    return Pages.then(Pages.then(sorted, this::endChunk), () -> computeUpTo(rows.size()));
   }
 
-  /** Computes the partitions that this page completes, and holds the one that may go on. */
   private Iterator<Page> addSorted(Page page) {
-    int last = page.getPositionCount() - 1;
-    int start = last;
-    while (start > 0 && partitionOrder.compare(page, start - 1, page, last) == 0) {
-      start--;
-    }
-    boolean continues =
-        start == 0 && (lastRow == null || partitionOrder.compare(lastRow, 0, page, 0) == 0);
-    lastRow = page.getRegion(last, 1);
-    held.add(page, 0, start);
-    Page complete = continues ? Pages.PAUSE : held.take();
-    held.add(page, start, last + 1);
-    long rows = (long) held.rows() + complete.getPositionCount();
-    Spilling.require(
-        partitionMemory,
-        held.dataBytes()
-            + complete.getSizeInBytes()
-            + rows * BYTES_PER_ROW_AND_FUNCTION * node.functions().size(),
-        "a window's partition");
-    return compute(complete);
+    int step =
+        Math.min(Pages.MAX_ROWS / 2, Pages.rowsPerPage(CHUNK_BYTES, Pages.bytesPerRow(page), 1));
+    return Pages.inRanges(
+        page.getPositionCount(),
+        step,
+        (from, to) -> {
+          arriving.add(page, from, to);
+          return arriving.rows() < Pages.MAX_ROWS / 2 && arriving.dataBytes() < CHUNK_BYTES / 2
+              ? Pages.none()
+              : endChunk();
+        });
   }
 
-  private Iterator<Page> compute(Page page) {
-    int count = page.getPositionCount();
-    if (count == 0) {
-      return Pages.none();
-    }
-    SortedRows rows = new SortedRows(page, types, partitionKeys, node.orderBy());
-    List<WindowFunction> functions =
-        node.functions().stream()
-            .map(function -> WindowFunction.create(function, rows, context.statement().timeZone()))
-            .toList();
-    int step = Pages.rowsPerPage(Pages.TARGET_BYTES, page.getSizeInBytes(), count);
-    return new AbstractIterator<>() {
-      private int next;
+  private Iterator<Page> endChunk() {
+    return arriving.rows() == 0
+        ? Pages.none()
+        : Pages.then(rows.add(arriving.take()), () -> computeUpTo(rows.lastPartitionStart()));
+  }
 
+  private Iterator<Page> computeUpTo(long end) {
+    return new AbstractIterator<>() {
       @Override
       protected @Nullable Page computeNext() {
-        if (next == count) {
-          return endOfData();
+        if (next < end) {
+          return computePage(end);
         }
-        int from = next;
-        List<List<?>> results = new ArrayList<>();
-        for (rows.resetWork();
-            next < count && next - from < step && !rows.hasWorkedEnough();
-            next++) {
-          results.add(functions.stream().map(function -> function.at(next)).toList());
-        }
-        return Pages.sideBySide(
-            Pages.copyRange(page, from, next),
-            Values.page(node.functions().stream().map(Window.Function::type).toList(), results));
+        rows.dropBefore(end);
+        return endOfData();
       }
     };
+  }
+
+  /** As many rows of one chunk as there is time for, which may be none. */
+  private Page computePage(long end) {
+    Chunk chunk = rows.chunkOf(next);
+    int from = (int) (next - chunk.firstRow);
+    List<List<?>> results = new ArrayList<>();
+    for (current.resetWork();
+        next < Math.min(end, chunk.endRow) && !current.hasWorkedEnough() && prepare();
+        next++) {
+      @Nullable Object[] values = new Object[functions.size()];
+      Arrays.setAll(values, i -> functions.get(i).value());
+      results.add(Arrays.asList(values));
+    }
+    Spilling.require(
+        functionMemory,
+        functions.stream().mapToLong(WindowFunction::bytes).sum(),
+        "a window function");
+    return results.isEmpty()
+        ? Pages.PAUSE
+        : Pages.sideBySide(
+            Pages.copyRange(rows.contents(chunk).page(), from, from + results.size()),
+            Values.page(node.functions().stream().map(Window.Function::type).toList(), results));
+  }
+
+  private boolean prepare() {
+    current.moveTo(next);
+    for (WindowFunction function : functions) {
+      if (!function.prepare()) {
+        return false;
+      }
+    }
+    return true;
   }
 }
