@@ -1,12 +1,10 @@
 -- PostgreSQL runs each of these. Lanternfish must refuse it with 0A000.
-WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 300) SELECT * FROM n WHERE i = 200
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n LIMIT 5
 WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 300) SELECT count(*) FROM n
 WITH chance AS (SELECT random()) SELECT 1 FROM chance a, chance b
 WITH gone AS (DELETE FROM nothing RETURNING n) TABLE gone
 SELECT (1, 2)
 SELECT a FROM agents a
-SELECT to_json(a) FROM tickets LEFT JOIN agents a USING (agent)
 SELECT ARRAY[[1], [2]]
 SELECT jsonb_each('{}')
 SELECT (SELECT max(t.id)) FROM tickets t
@@ -15,7 +13,6 @@ SELECT 1 LIMIT (SELECT 1)
 SELECT interval '1:30' hour to minute
 SELECT B'01'
 SELECT '10.0.0.1'::inet
-SELECT 1 FROM tickets TABLESAMPLE SYSTEM (1)
 SELECT 1 FROM tickets FOR UPDATE
 SELECT 1 FROM tickets ORDER BY id USING <
 DELETE FROM nothing WHERE random() < 0.5
@@ -26,7 +23,6 @@ CREATE TABLE keyed (n integer PRIMARY KEY)
 CREATE MATERIALIZED VIEW kept AS SELECT 1
 SELECT to_tsvector('a')
 SELECT substr('ab'::bytea, 1)
-SELECT 'aa' ~ '(a)\1'
 SELECT 'infinity'::date
 SELECT count(*) FROM pg_stat_activity
 SELECT count(*) FROM information_schema.triggers
@@ -35,5 +31,16 @@ SET work_mem = '64MB'
 SET enable_seqscan = on
 ALTER ROLE reference RESET ALL
 SELECT current_time
-SELECT ARRAY[team, 'x'] FROM agents
-SELECT array_agg(coalesce(team, 'x')) FROM agents
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100002) SELECT * FROM n WHERE i = 2
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, (SELECT 1) one WHERE i < 300) SELECT * FROM n WHERE i = 200
+SELECT 1 FROM tickets TABLESAMPLE SYSTEM (1) REPEATABLE (1)
+SELECT regexp_match('123', '(\d+)+')
+SELECT repeat('a', 5000) ~ '(?=a)a*a*a*b'
+SELECT ARRAY['tickets'::regclass]::text
+SELECT (ARRAY[1, 2])[1:2][1:1]
+SELECT to_char(12, 'RN')
+SELECT jsonb_path_query('[1]', '$.size()')
+SELECT CASE floor(random() * 2) WHEN 0 THEN id + 1 WHEN 1 THEN id END FROM tickets
+SELECT count(*) FROM unicode.public.tickets
+SELECT '2026.064'::date
+SELECT statement_timestamp()

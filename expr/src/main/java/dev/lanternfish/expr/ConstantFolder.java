@@ -52,7 +52,7 @@ public final class ConstantFolder {
       case Expr.Special special when special.form() == Expr.Form.OR -> logic(special, true);
       case Expr.Special special when special.form() == Expr.Form.CASE -> branches(special);
       case Expr.Special special when special.form() == Expr.Form.COALESCE -> coalesce(special);
-      default -> compute(expr.mapArguments(this::visit));
+      default -> compute(Unpadding.apply(expr).mapArguments(this::visit));
     };
   }
 

@@ -57,6 +57,9 @@ public final class TypeNames {
       SqlType element = resolve(name.substring(0, name.length() - 2), modifiers);
       return element.kind() == Kind.ARRAY ? element : SqlType.arrayOf(element);
     }
+    if (name.startsWith("_") && KINDS.containsKey(name.substring(1))) {
+      return resolve(name.substring(1) + "[]", modifiers);
+    }
     Kind kind = KINDS.get(name);
     if (kind == null) {
       throw UNSUPPORTED.contains(name)

@@ -8,8 +8,12 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.dialect.Outcome.Scales;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +35,11 @@ class DialectTest {
 
   @BeforeAll
   static void createTables() throws Exception {
+    try (Connection first = POSTGRES.connect();
+        Statement statement = first.createStatement()) {
+      // Lanternfish sorts as the C locale does, but knows the letters of all of Unicode.
+      statement.execute("CREATE DATABASE unicode TEMPLATE template0 LC_CTYPE 'C.UTF-8'");
+    }
     try (SideBySide both = connect("public")) {
       statements("tables").forEach(both::setUp);
       StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
@@ -69,6 +78,16 @@ class DialectTest {
     try (SideBySide both = connect(family)) {
       statements("functions/tables").forEach(both::setUp);
       statements("functions/" + family).forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expressions", "queries"})
+  void whatAnalystsWriteAgrees(String file) throws Exception {
+    try (SideBySide both = connect("analyst_" + file)) {
+      statements("analyst/tables").forEach(both::setUp);
+      statements("analyst/" + file).forEach(sql -> both.compare(sql, Scales.COMPARED));
       both.assertNoDifference();
     }
   }
@@ -155,7 +174,13 @@ class DialectTest {
   }
 
   private static SideBySide connect(String schema) throws IOException, SQLException {
-    return new SideBySide(CLUSTER.nodes().connect(0), POSTGRES.connect(), schema);
+    Map<String, String> server = POSTGRES.clientEnvironment();
+    Connection reference =
+        DriverManager.getConnection(
+            "jdbc:postgresql://%s:%s/unicode".formatted(server.get("PGHOST"), server.get("PGPORT")),
+            server.get("PGUSER"),
+            server.get("PGPASSWORD"));
+    return new SideBySide(CLUSTER.nodes().connect(0), reference, schema);
   }
 
   /** A file has one statement on each line. */

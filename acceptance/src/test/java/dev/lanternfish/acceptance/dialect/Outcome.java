@@ -81,10 +81,7 @@ record Outcome(String state, List<String> columns, List<String> rows, String mes
     if (value == null) {
       return "<null>";
     }
-    if (column.endsWith(" bpchar")) {
-      // A stated difference: a char(n) loses its padding where its type loses the length.
-      return value.stripTrailing();
-    }
+
     if (column.endsWith(" float8") && !value.matches("NaN|-?Infinity")) {
       return new BigDecimal(value).round(FLOAT_DIGITS).stripTrailingZeros().toString();
     }

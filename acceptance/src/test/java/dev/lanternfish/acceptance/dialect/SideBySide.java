@@ -11,8 +11,6 @@ import java.util.List;
 
 /** Runs statements on Lanternfish and on PostgreSQL, and collects where they differ. */
 final class SideBySide implements AutoCloseable {
-  /** The one thing that the generators write and Lanternfish refuses. */
-  private static final String MIXED_LENGTHS = "an array of char(n) values that differ";
 
   private final Connection lanternfish;
   private final Connection postgres;
@@ -20,7 +18,6 @@ final class SideBySide implements AutoCloseable {
   private int statements;
   private int errors;
   private int withRows;
-  private int refused;
 
   /** Both sessions work in a new schema. */
   SideBySide(Connection lanternfish, Connection postgres, String schema) {
@@ -49,10 +46,7 @@ final class SideBySide implements AutoCloseable {
     statements++;
     errors += expected.failed() ? 1 : 0;
     withRows += expected.rows().isEmpty() ? 0 : 1;
-    if (actual.state().equals("0A000") && actual.message().contains(MIXED_LENGTHS)) {
-      refused++;
-      return true;
-    }
+
     if (!actual.isSameAs(expected)) {
       differences.add(
           "%s%n  PostgreSQL:  %s%n  Lanternfish: %s%n"
@@ -77,8 +71,8 @@ final class SideBySide implements AutoCloseable {
   /** Shows the shortest statements first, since they are the easiest to debug. */
   void assertNoDifference() {
     System.out.printf(
-        "%d statements, %d with rows, %d errors, %d refused, %d differences%n",
-        statements, withRows, errors, refused, differences.size());
+        "%d statements, %d with rows, %d errors, %d differences%n",
+        statements, withRows, errors, differences.size());
     differences.sort(Comparator.comparing(String::length));
     assertThat(differences.size()).withFailMessage(() -> String.join("", differences)).isZero();
     assertThat(withRows).isPositive();

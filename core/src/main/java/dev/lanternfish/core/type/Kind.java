@@ -13,7 +13,7 @@ public enum Kind {
   NUMERIC("numeric", "numeric", 1700, 1231, Layout.BYTES),
   TEXT("text", "text", 25, 1009, Layout.BYTES),
   VARCHAR("character varying", "varchar", 1043, 1015, Layout.BYTES),
-  /** Held without trailing spaces, and padded on output. */
+  /** Held with its padding, which comparisons ignore. */
   CHAR("character", "bpchar", 1042, 1014, Layout.BYTES),
   NAME("name", "name", 19, 1003, Layout.BYTES),
   BYTEA("bytea", "bytea", 17, 1001, Layout.BYTES),

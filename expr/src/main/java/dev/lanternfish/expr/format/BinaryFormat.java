@@ -32,10 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The binary form of values in PostgreSQL's wire protocol. */
 public final class BinaryFormat {
-  /** The protocol counts from 2000-01-01. */
-  private static final long EPOCH_DAY = 10_957;
 
-  private static final long EPOCH_MICROS = EPOCH_DAY * Times.MICROS_PER_DAY;
   private static final int NEGATIVE = 0x4000;
   private static final String JSONB_VERSION = "\1";
 
@@ -49,13 +46,12 @@ public final class BinaryFormat {
       case BIGINT, TIME, DOUBLE -> Longs.toByteArray(LongVector.bits(value));
       case REAL -> Ints.toByteArray(Float.floatToIntBits(((Double) value).floatValue()));
       case NUMERIC -> encodeNumeric((BigDecimal) value);
-      case TEXT, VARCHAR, CHAR, NAME, JSON, UNKNOWN ->
-          Texts.padded((String) value, type).getBytes(UTF_8);
+      case TEXT, VARCHAR, CHAR, NAME, JSON, UNKNOWN -> ((String) value).getBytes(UTF_8);
       case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
       case BYTEA -> ((Slice) value).getBytes();
       case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
-      case DATE -> Ints.toByteArray((int) ((Long) value - EPOCH_DAY));
-      case TIMESTAMP, TIMESTAMPTZ -> Longs.toByteArray((Long) value - EPOCH_MICROS);
+      case DATE -> Ints.toByteArray((int) ((Long) value - Times.DAYS_TO_2000));
+      case TIMESTAMP, TIMESTAMPTZ -> Longs.toByteArray((Long) value - Times.MICROS_TO_2000);
       case INTERVAL -> {
         Interval interval = (Interval) value;
         yield ByteBuffer.allocate(16)
@@ -105,9 +101,9 @@ public final class BinaryFormat {
       }
       case BYTEA -> Slices.wrappedBuffer(take(in, in.remaining()));
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case DATE -> Times.checkDate(in.getInt() + EPOCH_DAY);
+      case DATE -> Times.checkDate(in.getInt() + Times.DAYS_TO_2000);
       case TIMESTAMP, TIMESTAMPTZ ->
-          Times.checkTimestamp(Math.addExact(in.getLong(), EPOCH_MICROS));
+          Times.checkTimestamp(Math.addExact(in.getLong(), Times.MICROS_TO_2000));
       case INTERVAL -> {
         long micros = in.getLong();
         int days = in.getInt();

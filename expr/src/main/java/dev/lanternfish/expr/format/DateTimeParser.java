@@ -31,6 +31,19 @@ public final class DateTimeParser {
               + CLOCK
               + ")? *(?<zone>(?!bc$|ad$)[a-z+-][\\w/+:-]*)? *(?<era>bc|ad)?");
 
+  /** As in {@code Thu Mar 05 10:00:00 UTC 2026}, where the year comes last. */
+  private static final Pattern YEAR_LAST =
+      Pattern.compile("^([a-z ]+ \\d\\d?)( \\d+:.*)( \\d{4})$");
+
+  private static final Pattern PACKED_CLOCK =
+      Pattern.compile(
+          "^((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[t ])?(\\d\\d)(\\d\\d)(\\d\\d)?(?=$|[-.z+ ])");
+
+  /** Days of the year, Julian days and other spellings that only PostgreSQL reads. */
+  private static final Pattern RARE =
+      Pattern.compile(
+          "\\d{4}[-./ ]?\\d{3}\\b.*|\\d{6}\\b.*|j\\d+.*|.*\\b(allballs|today|tomorrow|yesterday)\\b.*|\\d+:\\d+\\.\\d+");
+
   private final SqlType type;
   private final Matcher parts;
 
@@ -52,9 +65,17 @@ public final class DateTimeParser {
       if (lower.equals("infinity") || lower.equals("-infinity")) {
         throw SqlException.unsupported("an infinite " + type.unbounded());
       }
-      Matcher parts = SYNTAX.matcher(lower.equals("epoch") ? "1970-01-01 00:00z" : lower);
-      if (lower.length() > MAX_LENGTH || !parts.matches()) {
+      if (lower.length() > MAX_LENGTH) {
         throw Errors.invalidText(type);
+      }
+      Matcher parts = SYNTAX.matcher(respelled(lower, type));
+      if (!parts.matches()
+          || (parts.group("hour") == null
+              && parts.group("first") == null
+              && parts.group("packed") == null)) {
+        throw RARE.matcher(lower).matches()
+            ? SqlException.unsupported("this spelling of a " + type.unbounded())
+            : Errors.invalidText(type);
       }
       return new DateTimeParser(type, parts).value(zone);
     } catch (DateTimeException | ArithmeticException e) {
@@ -62,8 +83,20 @@ public final class DateTimeParser {
     }
   }
 
+  /** The less common spellings, as ones that {@link #SYNTAX} takes. */
+  private static String respelled(String text, SqlType type) {
+    Matcher clock = PACKED_CLOCK.matcher(text);
+    if (clock.find()
+        && (clock.group(1) != null || (type.kind() == Kind.TIME && !text.contains("-")))) {
+      return clock.replaceFirst(clock.group(4) == null ? "$1$2:$3" : "$1$2:$3:$4");
+    }
+    return text.equals("epoch")
+        ? "1970-01-01 00:00z"
+        : YEAR_LAST.matcher(text).replaceFirst("$1$3$2");
+  }
+
   /** The number of a month from its English name or the first letters of that, or 0. */
-  public static int month(String name) {
+  private static int month(String name) {
     String upper = name.toUpperCase(Locale.ROOT);
     for (Month month : Month.values()) {
       if (month.name().equals(upper) || month.name().substring(0, 3).equals(upper)) {

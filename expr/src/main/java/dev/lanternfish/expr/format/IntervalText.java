@@ -35,6 +35,9 @@ final class IntervalText {
           "p(?=.)(?:(N)y)?(?:(N)m)?(?:(N)w)?(?:(N)d)?(?:t(?:(N)h)?(?:(N)m)?(?:(N)s)?)?"
               .replace("N", NUMBER));
 
+  /** A number with no unit counts days if hours follow it. */
+  private static final Pattern BEFORE_HOURS = Pattern.compile("[ ,@]*" + NUMBER + "(:| *h)");
+
   private final Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
   private Interval sum = Intervals.ZERO;
 
@@ -112,8 +115,12 @@ final class IntervalText {
             CalendarUnit.named(part.group("unit"))
                 .filter(unit -> unit != CalendarUnit.QUARTER)
                 .orElseThrow(() -> Errors.invalidText(SqlType.INTERVAL)));
+      } else if (end == text.length()) {
+        add(part.group("amount"), CalendarUnit.SECOND);
+      } else if (BEFORE_HOURS.matcher(text).region(end, text.length()).lookingAt()) {
+        add(part.group("amount"), CalendarUnit.DAY);
       } else {
-        add(part.group("amount"), end == text.length() ? CalendarUnit.SECOND : CalendarUnit.DAY);
+        throw Errors.invalidText(SqlType.INTERVAL);
       }
     }
     if (end != text.length()) {

@@ -32,11 +32,11 @@ public final class TextFormat {
   public static String format(SqlType type, Object value, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, OID, TEXT, VARCHAR, NAME, UUID, JSON, JSONB, UNKNOWN ->
+      case SMALLINT, INTEGER, BIGINT, OID, TEXT, VARCHAR, CHAR, NAME, UUID, JSON, JSONB, UNKNOWN ->
           value.toString();
       case REAL, DOUBLE -> NumberText.formatFloat((Double) value, type.kind());
       case NUMERIC -> ((BigDecimal) value).toPlainString();
-      case CHAR -> Texts.padded((String) value, type);
+
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Slice) value).getBytes());
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           DateTimePrinter.format(type.kind(), (Long) value, zone);
@@ -49,7 +49,7 @@ public final class TextFormat {
   /** The UTF-8 text of a position that is not NULL. It may be a view of the block. */
   public static Slice format(SqlType type, Block block, int position, ZoneId zone) {
     return switch (type.kind()) {
-      case TEXT, VARCHAR, NAME, UUID, JSON, JSONB, UNKNOWN ->
+      case TEXT, VARCHAR, CHAR, NAME, UUID, JSON, JSONB, UNKNOWN ->
           type.blockType().getSlice(block, position);
       default ->
           Slices.utf8Slice(format(type, requireNonNull(Values.read(type, block, position)), zone));

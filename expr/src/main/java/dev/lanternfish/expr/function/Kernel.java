@@ -4,7 +4,12 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A scalar function over a batch. A strict function's kernel is never given a NULL. */
 @FunctionalInterface
@@ -13,6 +18,19 @@ public non-sealed interface Kernel extends Implementation {
 
   static Kernel byRow(RowFunction function) {
     return function::applyToAll;
+  }
+
+  /**
+   * A function whose second argument is a template or a path, which is parsed once for the rows of
+   * a batch that share it.
+   */
+  static <T> Kernel withParsed(
+      Function<String, T> parse, BiFunction<Row, T, @Nullable Object> function) {
+    return batch -> {
+      Map<String, T> parsed = new HashMap<>();
+      return byRow(row -> function.apply(row, parsed.computeIfAbsent(row.text(1), parse)))
+          .apply(batch);
+    };
   }
 
   /** The arguments of one call for {@code size} rows, and the type of its result. */

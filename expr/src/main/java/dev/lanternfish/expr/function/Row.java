@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.value.Zones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.List;
@@ -22,6 +23,11 @@ public record Row(Kernel.Batch batch, int position) {
 
   public ZoneId zone() {
     return batch.context().timeZone();
+  }
+
+  /** The zone that an optional argument names, or else the session's. */
+  public ZoneId zone(int index) {
+    return index < count() ? Zones.ofArgument(text(index)) : zone();
   }
 
   public @Nullable Object nullable(int index) {

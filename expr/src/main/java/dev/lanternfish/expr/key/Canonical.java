@@ -9,6 +9,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
@@ -75,6 +76,8 @@ public final class Canonical {
       case Interval interval ->
           longs(Intervals.wholeDays(interval), Times.timeOfDay(interval.micros()));
       case String json when type.kind() == Kind.JSONB -> Slices.utf8Slice(JsonText.canonical(json));
+      case String text when type.kind() == Kind.CHAR ->
+          Slices.utf8Slice(Texts.trimTrailingSpaces(text));
       case Double real -> longs(Double.doubleToLongBits(real + 0.0));
       case Long _, Boolean _ -> longs(LongVector.bits(value));
       case List<?> elements -> {

@@ -29,6 +29,7 @@ public final class Ordering {
   /** Whether comparing the stored bytes compares the values. */
   public static boolean isBytewise(SqlType type) {
     return type.layout() == Layout.BYTES
+        && type.kind() != Kind.CHAR
         && type.kind() != Kind.NUMERIC
         && type.kind() != Kind.INTERVAL
         && type.kind() != Kind.JSONB;
@@ -45,7 +46,9 @@ public final class Ordering {
       case INTERVAL -> Comparator.comparing(Interval.class::cast, Intervals.ORDER);
       case BYTEA -> Comparator.comparing(Slice.class::cast);
       case JSONB -> Comparator.comparing(String.class::cast, JsonText::compare);
-      case TEXT, VARCHAR, CHAR, NAME, UUID, JSON, UNKNOWN ->
+      case CHAR ->
+          Comparator.comparing(value -> Texts.trimTrailingSpaces((String) value), Texts::compare);
+      case TEXT, VARCHAR, NAME, UUID, JSON, UNKNOWN ->
           (a, b) -> Texts.compare((String) a, (String) b);
       case ARRAY ->
           Comparator.comparing(

@@ -36,6 +36,7 @@ public final class AggregateSignatures {
         "string_agg(text, text) text",
         "string_agg(bytea, bytea) bytea",
         "json_agg(typed) json",
+        "json_agg_rows(json) json",
         "jsonb_agg(typed) jsonb",
         "json_object_agg(any, any) json",
         "jsonb_object_agg(any, any) jsonb",
@@ -117,6 +118,7 @@ public final class AggregateSignatures {
       case "array_agg",
           "string_agg",
           "json_agg",
+          "json_agg_rows",
           "jsonb_agg",
           "json_object_agg",
           "jsonb_object_agg" ->

@@ -1,19 +1,25 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.key.Ordering;
+import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.Texts;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,11 +77,10 @@ public final class ArrayFunctions {
     addSearch(
         library,
         "array_position(T[], O, int4?) int4",
-        row ->
-            positions(row)
-                .filter(position -> row.count() < 3 || position >= start(row))
-                .findFirst()
-                .orElse(null));
+        row -> {
+          long start = row.count() < 3 || row.array(0).isEmpty() ? 1 : start(row);
+          return positions(row).filter(position -> position >= start).findFirst().orElse(null);
+        });
     addSearch(library, "array_positions(T[], O) int4[]", row -> positions(row).toList());
     addSearch(
         library,
@@ -98,8 +103,16 @@ public final class ArrayFunctions {
         .seesNulls();
     library.addSet("unnest(T[]) T", row -> row.array(0).stream());
     library.addSet(
-        "generate_subscripts(T[], int4) int4",
-        row -> LongStream.rangeClosed(1, hasDimension(row) ? row.array(0).size() : 0).boxed());
+        "generate_subscripts(T[], int4, bool?) int4",
+        row -> {
+          long size = hasDimension(row) ? row.array(0).size() : 0;
+          return LongStream.rangeClosed(1, size)
+              .mapToObj(index -> row.count() > 2 && row.bool(2) ? size + 1 - index : index);
+        });
+    library.add("array_fill(T, int4[]) T[]", ArrayFunctions::fill).seesNulls();
+    library.add("array_shuffle(T[]) T[]", row -> shuffled(row.array(0))).volatileResult();
+    library.add("array_sample(T[], int4) T[]", ArrayFunctions::sample).volatileResult();
+    library.add("width_bucket(O, T[]) int4", ArrayFunctions::bucket);
   }
 
   /** ARRAY[...]. */
@@ -156,6 +169,50 @@ public final class ArrayFunctions {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
     }
     return row.whole(2);
+  }
+
+  private static Object fill(Row row) {
+    if (!(row.nullable(1) instanceof List<?> sizes) || sizes.stream().anyMatch(Objects::isNull)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "dimensions cannot be null");
+    }
+    if (sizes.size() > 1) {
+      throw SqlException.unsupported("an array of more than one dimension");
+    }
+    long size = sizes.isEmpty() ? 0 : (Long) sizes.getFirst();
+    long bytesEach =
+        Values.block(row.type(0), Collections.singletonList(row.nullable(0))).getSizeInBytes();
+    Texts.checkLength(size < 0 ? Long.MAX_VALUE : size * bytesEach);
+    return Collections.nCopies((int) size, row.nullable(0));
+  }
+
+  private static List<?> shuffled(List<?> elements) {
+    List<?> copy = new ArrayList<>(elements);
+    Collections.shuffle(copy, ThreadLocalRandom.current());
+    return copy;
+  }
+
+  private static Object sample(Row row) {
+    if (row.whole(1) < 0 || row.whole(1) > row.array(0).size()) {
+      throw Errors.invalidParameter("sample size must be between 0 and " + row.array(0).size());
+    }
+    return shuffled(row.array(0)).subList(0, row.integer(1));
+  }
+
+  /** How many of the ascending thresholds the value reaches. */
+  private static int bucket(Row row) {
+    List<?> thresholds = row.array(1);
+    if (thresholds.stream().anyMatch(Objects::isNull)) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+    }
+    Comparator<Object> order = Ordering.ofValues(row.type(0));
+    if (!Comparators.isInOrder(thresholds, order)) {
+      throw SqlException.unsupported("width_bucket with thresholds that are not sorted");
+    }
+    return (int)
+        thresholds.stream()
+            .filter(threshold -> order.compare(threshold, row.value(0)) <= 0)
+            .count();
   }
 
   private static Object trim(Row row) {

@@ -22,8 +22,10 @@ public final class Builtins {
     TemplateFunctions.declare(LIBRARY);
     JsonReading.declare(LIBRARY);
     JsonBuilding.declare(LIBRARY);
+    JsonPath.declare(LIBRARY);
     ArrayFunctions.declare(LIBRARY);
     Series.declare(LIBRARY);
+    Iteration.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);
     AggregateSignatures.declare(LIBRARY);

@@ -3,6 +3,7 @@ package dev.lanternfish.expr.library;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.ByteText;
 import dev.lanternfish.expr.function.Library;
@@ -39,11 +40,21 @@ final class ByteFunctions {
           "sha" + bits + "(bytea) bytea",
           row -> Slices.wrappedBuffer(digest("SHA-" + bits, row.bytes(0))));
     }
+    library.addKernel(
+        "bit_length(bytea) int4", Loops.measure(bytes -> (long) bytes.length() * Byte.SIZE));
+    library.add("get_byte(bytea, int4) int4", row -> byteAt((Slice) row.value(0), row.integer(1)));
     library.add("encode(bytea, text) text", row -> encode(row.bytes(0), row.text(1)));
     library.add(
         "decode(text, text) bytea", row -> Slices.wrappedBuffer(decode(row.text(0), row.text(1))));
     library.add("convert_to(text, name) bytea", ByteFunctions::utf8);
     library.add("convert_from(bytea, name) text", row -> Texts.checkUtf8(utf8(row)).toStringUtf8());
+  }
+
+  private static int byteAt(Slice bytes, int index) {
+    if (index < 0 || index >= bytes.length()) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "index out of valid range");
+    }
+    return bytes.getUnsignedByte(index);
   }
 
   private static byte[] digest(String algorithm, byte[] bytes) {

@@ -13,6 +13,7 @@ import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.value.Integers;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.Modifiers;
+import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
@@ -39,6 +40,7 @@ public final class CastKernels {
     return from.equals(to)
         || from.unbounded().equals(to)
         || (to.equals(SqlType.TEXT)
+            && from.kind() != Kind.CHAR
             && (Category.of(from) == Category.STRING || from.kind() == Kind.UNKNOWN))
         || (INTEGERS.contains(from.kind())
             && INTEGERS.contains(to.kind())
@@ -68,12 +70,14 @@ public final class CastKernels {
 
   /** The value as a cast to text spells it. */
   static String toText(Object value, SqlType type, ZoneId zone) {
-    return type.kind() == Kind.BOOLEAN || type.kind() == Kind.CHAR
-        ? value.toString()
-        : TextFormat.format(type, value, zone);
+    return switch (type.kind()) {
+      case BOOLEAN -> value.toString();
+      case CHAR -> Texts.trimTrailingSpaces((String) value);
+      default -> TextFormat.format(type, value, zone);
+    };
   }
 
-  private static @Nullable Object cast(
+  static @Nullable Object cast(
       @Nullable Object value,
       SqlType from,
       SqlType to,

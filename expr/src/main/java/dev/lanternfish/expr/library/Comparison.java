@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,16 @@ public enum Comparison implements Kernel {
   }
 
   public static boolean isOperator(String name) {
-    return Arrays.stream(values()).anyMatch(comparison -> comparison.symbol.equals(name));
+    return of(name).isPresent();
+  }
+
+  static Optional<Comparison> of(String name) {
+    return Arrays.stream(values()).filter(comparison -> comparison.symbol.equals(name)).findFirst();
+  }
+
+  /** Whether it holds of two values that compare with this sign. */
+  boolean holds(int order) {
+    return outcome(order) == 1;
   }
 
   static void declare(Library library) {
@@ -62,7 +72,7 @@ public enum Comparison implements Kernel {
           "O, T[]",
           row -> {
             Comparator<Object> order = Ordering.ofValues(row.type(0));
-            return (left, right) -> comparison.outcome(order.compare(left, right)) == 1;
+            return (left, right) -> comparison.holds(order.compare(left, right));
           });
     }
     library.alias("!=", "<>");

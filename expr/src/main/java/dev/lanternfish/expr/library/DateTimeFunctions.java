@@ -20,8 +20,7 @@ final class DateTimeFunctions {
   private DateTimeFunctions() {}
 
   static void declare(Library library) {
-    for (String name :
-        List.of("now", "current_timestamp", "transaction_timestamp", "statement_timestamp")) {
+    for (String name : List.of("now", "current_timestamp", "transaction_timestamp")) {
       library.add(name + "() timestamptz", row -> Times.micros(row.batch().context().now()));
     }
     library.add("localtimestamp() timestamp", DateTimeFunctions::localNow);
@@ -66,7 +65,7 @@ final class DateTimeFunctions {
             Times.toInstant(
                 makeTimestamp(row),
                 row.count() > 6
-                    ? Zones.ofLiteral(row.text(6)).orElseGet(() -> Zones.resolve(row.text(6)))
+                    ? Zones.ofLiteral(row.text(6)).orElseGet(() -> Zones.ofArgument(row.text(6)))
                     : row.zone()));
     library.add(
         "make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) interval",
@@ -84,7 +83,7 @@ final class DateTimeFunctions {
 
   private static ZoneId zone(Object name) {
     if (!(name instanceof Interval offset)) {
-      return Zones.resolve((String) name);
+      return Zones.ofArgument((String) name);
     }
     if (offset.months() != 0 || offset.days() != 0) {
       throw Errors.invalidParameter("interval time zone must not include months or days");

@@ -7,6 +7,9 @@ import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.value.Times;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on dates, times and intervals. */
 final class DateTimeOperators {
@@ -41,6 +44,13 @@ final class DateTimeOperators {
     library.add(
         "-(interval, interval) interval",
         row -> Intervals.add(row.interval(0), Intervals.negate(row.interval(1))));
+    declareOverlaps(library);
+    library.add(
+        "date_add(timestamptz, interval, text?) timestamptz",
+        row -> Times.plus(row.whole(0), row.interval(1), row.zone(2)));
+    library.add(
+        "date_subtract(timestamptz, interval, text?) timestamptz",
+        row -> Times.plus(row.whole(0), Intervals.negate(row.interval(1)), row.zone(2)));
     library.add("-(interval) interval", row -> Intervals.negate(row.interval(0)));
     library.add(
         "*(interval, float8) interval",
@@ -50,6 +60,48 @@ final class DateTimeOperators {
         row -> Intervals.scale(row.interval(1), part -> part * row.real(0)));
     library.add(
         "/(interval, float8) interval", row -> Intervals.divide(row.interval(0), row.real(1)));
+  }
+
+  private static void declareOverlaps(Library library) {
+    for (String type : List.of("time", "timestamp", "timestamptz")) {
+      for (String ends :
+          List.of(
+              "T, T, T, T", "T, interval, T, T", "T, T, T, interval", "T, interval, T, interval")) {
+        library
+            .add(
+                "overlaps(" + ends.replace("T", type) + ") bool",
+                row -> overlap(period(row, 0), period(row, 2)))
+            .seesNulls();
+      }
+    }
+  }
+
+  /** The known ends of a period, in order. */
+  private static long[] period(Row row, int index) {
+    Object start = row.nullable(index);
+    Object end = row.nullable(index + 1);
+    if (end instanceof Interval length) {
+      end = start == null ? null : plus(row, index, length);
+    }
+    return Stream.of(start, end)
+        .filter(Objects::nonNull)
+        .mapToLong(Long.class::cast)
+        .sorted()
+        .toArray();
+  }
+
+  /** NULL where it depends on an end that is not known. */
+  private static @Nullable Boolean overlap(long[] first, long[] second) {
+    if (first.length == 0 || second.length == 0) {
+      return null;
+    }
+    if (first[0] > second[0]) {
+      return overlap(second, first);
+    }
+    if (first[0] < second[0] && first.length == 2 && second[0] < first[1]) {
+      return true;
+    }
+    return first.length + second.length < 4 ? null : first[0] == second[0];
   }
 
   private static long plus(Row row, int index, Interval interval) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.expr.function.Row;
@@ -18,10 +19,21 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Making and changing json and jsonb. */
 final class JsonBuilding {
+  /** What is done where a path ends. The index may lie outside the parts. */
+  private interface Edit {
+    void apply(Shape shape, List<Part> parts, int index, String key);
+  }
+
+  private static final Edit REMOVAL =
+      (_, parts, index, _) -> {
+        if (isIn(parts, index)) {
+          parts.remove(index);
+        }
+      };
+
   private JsonBuilding() {}
 
   static void declare(Library library) {
@@ -37,6 +49,7 @@ final class JsonBuilding {
                       .collect(Collectors.joining(", ", "[", "]")))
           .seesNulls();
       add(library, type, "J_build_object(any?...)", JsonBuilding::object).seesNulls();
+      add(library, type, "J_object(text[], text[]?)", JsonBuilding::fromTexts);
       add(library, type, "J_strip_nulls(J)", row -> stripNulls(row.text(0).strip()));
     }
     add(library, "jsonb", "||(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
@@ -47,13 +60,26 @@ final class JsonBuilding {
         library,
         "jsonb",
         "#-(jsonb, text[])",
-        row -> set(container(row.text(0)), row.array(1), null, false));
+        row -> edit(container(row.text(0)), row.array(1), REMOVAL));
     add(
         library,
         "jsonb",
         "jsonb_set(jsonb, text[], jsonb, bool?)",
         row ->
-            set(container(row.text(0)), row.array(1), row.text(2), row.count() < 4 || row.bool(3)));
+            edit(
+                container(row.text(0)),
+                row.array(1),
+                replacement(row.text(2), row.count() < 4 || row.bool(3))));
+    add(library, "jsonb", "jsonb_concat(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
+    add(
+        library,
+        "jsonb",
+        "jsonb_insert(jsonb, text[], jsonb, bool?)",
+        row ->
+            edit(
+                container(row.text(0)),
+                row.array(1),
+                insertion(row.text(2), row.count() > 3 && row.bool(3))));
     library.add("array_to_json(T[]) json", row -> toJson(row, 0));
     library.add("jsonb_pretty(jsonb) text", row -> pretty(row.text(0), "\n"));
   }
@@ -83,6 +109,25 @@ final class JsonBuilding {
         .collect(Collectors.joining(", ", "{", "}"));
   }
 
+  /** An object of strings, from keys and values that alternate or come in two arrays. */
+  private static String fromTexts(Row row) {
+    List<?> texts = row.array(0);
+    boolean apart = row.count() > 1;
+    if (apart ? texts.size() != row.array(1).size() : texts.size() % 2 != 0) {
+      throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "each key must have one value");
+    }
+    return IntStream.range(0, apart ? texts.size() : texts.size() / 2)
+        .mapToObj(
+            i ->
+                JsonValues.toKey(texts.get(apart ? i : 2 * i), SqlType.TEXT, row.zone())
+                    + " : "
+                    + JsonValues.toJson(
+                        apart ? row.array(1).get(i) : texts.get(2 * i + 1),
+                        SqlType.TEXT,
+                        row.zone()))
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
   private static String container(String json) {
     if (!JsonText.isContainer(json)) {
       throw Errors.invalidParameter("cannot change a part of a scalar");
@@ -100,6 +145,9 @@ final class JsonBuilding {
 
   private static String stripNulls(String json) {
     Shape shape = JsonText.shape(json);
+    if (shape == Shape.STRING) {
+      return JsonText.normalize(json);
+    }
     return !JsonText.isContainer(json)
         ? json
         : assemble(
@@ -141,12 +189,33 @@ final class JsonBuilding {
     if (JsonText.shape(row.text(0)) != Shape.ARRAY) {
       throw Errors.invalidParameter("only an array has elements to delete by index");
     }
-    return set(row.text(0), List.of(Long.toString(row.whole(1))), null, false);
+    return edit(row.text(0), List.of(Long.toString(row.whole(1))), REMOVAL);
   }
 
-  /** Replaces what a path leads to, or removes it if there is no replacement. */
-  private static String set(
-      String json, List<?> path, @Nullable String replacement, boolean create) {
+  private static Edit replacement(String json, boolean create) {
+    return (_, parts, index, key) -> {
+      if (isIn(parts, index)) {
+        parts.set(index, new Part(key, json));
+      } else if (create) {
+        parts.add(Math.clamp(index, 0, parts.size()), new Part(key, json));
+      }
+    };
+  }
+
+  private static Edit insertion(String json, boolean after) {
+    return (shape, parts, index, key) -> {
+      if (shape == Shape.OBJECT && isIn(parts, index)) {
+        throw Errors.invalidParameter("cannot replace existing key");
+      }
+      parts.add(Math.clamp(index + (after ? 1L : 0L), 0, parts.size()), new Part(key, json));
+    };
+  }
+
+  private static boolean isIn(List<Part> parts, int index) {
+    return index >= 0 && index < parts.size();
+  }
+
+  private static String edit(String json, List<?> path, Edit edit) {
     if (path.isEmpty() || !JsonText.isContainer(json)) {
       return json;
     }
@@ -159,20 +228,11 @@ final class JsonBuilding {
         shape == Shape.OBJECT
             ? Lists.transform(parts, Part::key).indexOf(step)
             : arrayIndex(step, parts.size());
-    if (index < 0 || index >= parts.size()) {
-      if (create && replacement != null && path.size() == 1) {
-        parts.add(Math.clamp(index, 0, parts.size()), new Part(step, replacement));
-      }
-    } else if (path.size() > 1) {
+    if (path.size() == 1) {
+      edit.apply(shape, parts, index, step);
+    } else if (isIn(parts, index)) {
       parts.set(
-          index,
-          new Part(
-              step,
-              set(parts.get(index).json(), path.subList(1, path.size()), replacement, create)));
-    } else if (replacement == null) {
-      parts.remove(index);
-    } else {
-      parts.set(index, new Part(step, replacement));
+          index, new Part(step, edit(parts.get(index).json(), path.subList(1, path.size()), edit)));
     }
     return assemble(shape, parts.stream());
   }

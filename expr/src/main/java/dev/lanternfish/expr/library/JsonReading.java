@@ -1,6 +1,10 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.primitives.Ints;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.SetFunction;
@@ -71,6 +75,7 @@ final class JsonReading {
           row ->
               parts(row, Shape.OBJECT).stream()
                   .map(part -> Arrays.asList(part.key(), JsonText.unquote(part.json()))));
+      library.add("record_field(" + type + ", text, text) text", JsonReading::recordField);
       library.add(
           "J_array_length(J) int4".replace("J", type), row -> parts(row, Shape.ARRAY).size());
       library.add(
@@ -80,7 +85,9 @@ final class JsonReading {
     library.add("@>(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
     library.add("<@(jsonb, jsonb) bool", row -> contains(row.text(1), row.text(0)));
     library.add("?(jsonb, text) bool", row -> keys(row.text(0)).contains(row.text(1)));
-    library.alias("jsonb_exists", "?");
+    for (String type : List.of("text", "json", "jsonb")) {
+      library.add("is json(" + type + ", text) bool", row -> isJson(row.text(0), row.text(1)));
+    }
     library.add(
         "?|(jsonb, text[]) bool",
         row ->
@@ -89,6 +96,45 @@ final class JsonReading {
         "?&(jsonb, text[]) bool",
         row ->
             row.array(1).stream().filter(Objects::nonNull).allMatch(keys(row.text(0))::contains));
+    Map.of("jsonb_exists", "?", "jsonb_exists_any", "?|", "jsonb_exists_all", "?&")
+        .forEach(library::alias);
+    library.add("jsonb_contains(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
+  }
+
+  private static boolean isJson(String text, String wanted) {
+    return Errors.isValidInput(() -> JsonText.validate(text))
+        && switch (wanted) {
+          case "value" -> true;
+          case "scalar" -> !JsonText.isContainer(text);
+          default -> JsonText.shape(text).name().equalsIgnoreCase(wanted);
+        };
+  }
+
+  /**
+   * The text that a column of json_to_record is read from. Its form is "text", "json" or "array".
+   */
+  private static @Nullable String recordField(Row row) {
+    if (JsonText.shape(row.text(0)) != Shape.OBJECT) {
+      throw Errors.invalidParameter("the JSON value is not an object");
+    }
+    String json = member(row.text(0), row.text(1));
+    if (json == null || JsonText.shape(json) == Shape.NULL) {
+      return null;
+    }
+    if (!row.text(2).equals("array") || JsonText.shape(json) == Shape.STRING) {
+      return row.text(2).equals("json") ? json : JsonText.unquote(json);
+    }
+    if (JsonText.shape(json) != Shape.ARRAY) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected JSON array");
+    }
+    List<String> elements = JsonText.parts(json).stream().map(Part::json).toList();
+    if (elements.stream().anyMatch(element -> JsonText.shape(element) == Shape.ARRAY)) {
+      throw SqlException.unsupported("an array of more than one dimension");
+    }
+    return TextFormat.format(
+        SqlType.arrayOf(SqlType.TEXT),
+        elements.stream().map(JsonText::unquote).toList(),
+        row.zone());
   }
 
   private static List<Part> parts(Row row, Shape wanted) {

@@ -6,7 +6,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
@@ -113,14 +112,14 @@ final class Like {
       for (String type : List.of("text", "bpchar")) {
         library.addKernel(
             operator + "(" + type + ", text) bool", batch -> match(batch, negated, ignoreCase));
+        Quantifiers.declare(
+            library,
+            operator,
+            type + ", text[]",
+            _ ->
+                (text, pattern) ->
+                    new Like((String) pattern, ignoreCase).matches(Values.encode(text)) != negated);
       }
-      Quantifiers.declare(
-          library,
-          operator,
-          "text, text[]",
-          _ ->
-              (text, pattern) ->
-                  new Like((String) pattern, ignoreCase).matches(Values.encode(text)) != negated);
     }
     library.add("like_escape(text, text) text", row -> withBackslash(row.text(0), row.text(1)));
   }
@@ -141,20 +140,16 @@ final class Like {
   }
 
   private static Vector match(Kernel.Batch batch, boolean negated, boolean ignoreCase) {
-    Vector texts = batch.argument(0);
+
     Vector patterns = batch.argument(1);
-    ByteRanges bytes = texts.bytes();
+    ByteRanges bytes = batch.argument(0).bytes();
     long[] result = new long[batch.size()];
     Like like = null;
     for (int row = 0; row < result.length; row++) {
       if (like == null || !(patterns instanceof ConstantVector)) {
         like = new Like((String) requireNonNull(patterns.get(row)), ignoreCase);
       }
-      Slice text =
-          texts.type().kind() == Kind.CHAR
-              ? Slices.utf8Slice(Texts.padded(bytes.slice(row).toStringUtf8(), texts.type()))
-              : bytes.slice(row);
-      result[row] = like.matches(text) != negated ? 1 : 0;
+      result[row] = like.matches(bytes.slice(row)) != negated ? 1 : 0;
     }
     return batch.result(result);
   }

@@ -175,14 +175,17 @@ final class MathFunctions {
     library.add("power(float8, float8) float8", row -> power(row.real(0), row.real(1)));
     library.add("pi() float8", _ -> Math.PI);
     library.add("random() float8", _ -> ThreadLocalRandom.current().nextDouble()).volatileResult();
+    library
+        .add(
+            "random_normal(float8?, float8?) float8",
+            row ->
+                (row.count() > 0 ? row.real(0) : 0)
+                    + (row.count() > 1 ? row.real(1) : 1)
+                        * ThreadLocalRandom.current().nextGaussian())
+        .volatileResult();
     library.add(
         "width_bucket(float8, float8, float8, int4) int4",
-        row ->
-            bucket(
-                finite(Math.clamp(row.real(0), -Double.MAX_VALUE, Double.MAX_VALUE)),
-                finite(row.real(1)),
-                finite(row.real(2)),
-                row.integer(3)));
+        row -> bucket(row.real(0), row.real(1), row.real(2), row.integer(3)));
   }
 
   private static double sqrt(double x) {
@@ -219,13 +222,24 @@ final class MathFunctions {
         : Floats.check(Math.pow(base, exponent), infinite, infinite || base == 0);
   }
 
-  private static BigDecimal finite(double value) {
-    if (!Double.isFinite(value)) {
+  /** Inside the bounds, the bucket follows from the rounding of floats. */
+  private static int bucket(double value, double first, double last, int count) {
+    if (Double.isNaN(value) || !Double.isFinite(first) || !Double.isFinite(last)) {
       throw new SqlException(
           SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
           "the operand must be a number, and the bounds finite");
     }
-    return BigDecimal.valueOf(value);
+    int exact =
+        bucket(
+            new BigDecimal(Math.clamp(value, -Double.MAX_VALUE, Double.MAX_VALUE)),
+            new BigDecimal(first),
+            new BigDecimal(last),
+            count);
+    return exact < 1 || exact > count
+        ? exact
+        : 1
+            + Math.min(
+                count - 1, (int) (count * ((value / 2 - first / 2) / (last / 2 - first / 2))));
   }
 
   private static int bucket(BigDecimal value, BigDecimal first, BigDecimal last, int count) {

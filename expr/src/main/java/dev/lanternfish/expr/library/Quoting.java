@@ -10,6 +10,7 @@ import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Quoting for SQL text, and format. */
 public final class Quoting {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern PLAIN_FIELD = Pattern.compile("[^\\s\"\\\\(),]+");
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-)?(\\d{1,9})?(.?))", Pattern.DOTALL);
 
@@ -31,7 +33,8 @@ public final class Quoting {
                       + " group grouping having ilike in initially inner inout int integer intersect interval into is isnull join lateral leading least left like limit localtime"
                       + " localtimestamp national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position"
                       + " precision primary real references returning right row select session_user setof similar smallint some substring symmetric table tablesample then time"
-                      + " timestamp to trailing treat trim true union unique user using values varchar variadic verbose when where window with"));
+                      + " timestamp to trailing treat trim true union unique user using values varchar variadic verbose when where window with json_array json_arrayagg"
+                      + " json_object json_objectagg system_user xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable"));
 
   private Quoting() {}
 
@@ -49,6 +52,7 @@ public final class Quoting {
                         ? null
                         : CastKernels.toText(row.value(0), row.type(0), row.zone())))
         .seesNulls();
+    library.add("row_text(any?...) text", Quoting::row).seesNulls();
     library
         .add("format(text, any?...) text", row -> row.nullable(0) == null ? null : format(row))
         .seesNulls();
@@ -64,6 +68,22 @@ public final class Quoting {
     return text == null
         ? "NULL"
         : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** The arguments as the fields of a row, such as {@code (1,,"a b")}. */
+  private static String row(Row row) {
+    StringJoiner out = new StringJoiner(",", "(", ")");
+    for (int i = 0; i < row.count(); i++) {
+      String text =
+          row.nullable(i) == null ? null : TextFormat.format(row.type(i), row.value(i), row.zone());
+      out.add(
+          text == null
+              ? ""
+              : PLAIN_FIELD.matcher(text).matches()
+                  ? text
+                  : '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"');
+    }
+    return out.toString();
   }
 
   private static String format(Row row) {

@@ -31,10 +31,9 @@ final class RegexFunctions {
                   != operator.startsWith("!");
       for (String type : List.of("text", "bpchar")) {
         library.add(
-            operator + "(" + type + ", text) bool",
-            row -> test.test(Texts.padded(row.text(0), row.type(0)), row.text(1)));
+            operator + "(" + type + ", text) bool", row -> test.test(row.text(0), row.text(1)));
+        Quantifiers.declare(library, operator, type + ", text[]", _ -> test);
       }
-      Quantifiers.declare(library, operator, "text, text[]", _ -> test);
     }
     library.add("regexp_like(text, text, text?) bool", row -> once(row, 2).isFoundIn(row.text(0)));
     library.add(
@@ -66,15 +65,10 @@ final class RegexFunctions {
     library.add(
         "regexp_count(text, text, int4?, text?) int4", row -> from(once(row, 3), row, 2).count());
     library.add(
-        "regexp_substr(text, text, int4?, int4?, text?) text",
-        row ->
-            nth(row, 4)
-                .map(match -> row.text(0).substring(match.start(), match.end()))
-                .orElse(null));
+        "regexp_substr(text, text, int4?, int4?, text?, int4?) text",
+        row -> nth(row, 4).map(match -> part(row, match)).orElse(null));
     library.add(
-        "regexp_instr(text, text, int4?, int4?) int4",
-        row ->
-            nth(row, 4).map(match -> row.text(0).codePointCount(0, match.start()) + 1).orElse(0));
+        "regexp_instr(text, text, int4?, int4?, int4?, text?) int4", RegexFunctions::position);
     library.add(
         "similar_to_escape(text, text?) text",
         row -> fromSimilar(Like.withBackslash(row.text(0), row.text(1, "\\"))));
@@ -104,6 +98,29 @@ final class RegexFunctions {
 
   private static Optional<Regex.Match> nth(Row row, int flagsIndex) {
     return from(once(row, flagsIndex), row, 2).skip(positive(row, 3) - 1).findFirst();
+  }
+
+  /** The group that regexp_substr asks for, where 0 is the whole match. */
+  private static @Nullable String part(Row row, Regex.Match match) {
+    int group = row.count() > 5 ? row.integer(5) : 0;
+    if (group < 0) {
+      throw Errors.invalidParameter("the number of a group must not be negative");
+    }
+    if (group == 0) {
+      return row.text(0).substring(match.start(), match.end());
+    }
+    List<@Nullable String> groups = caught(row.text(0), match);
+    return group <= groups.size() ? groups.get(group - 1) : null;
+  }
+
+  private static int position(Row row) {
+    int edge = row.count() > 4 ? row.integer(4) : 0;
+    if (edge != 0 && edge != 1) {
+      throw Errors.invalidParameter("the end option must be 0 or 1");
+    }
+    return nth(row, 5)
+        .map(match -> row.text(0).codePointCount(0, edge == 0 ? match.start() : match.end()) + 1)
+        .orElse(0);
   }
 
   private static long positive(Row row, int index) {
@@ -184,6 +201,10 @@ final class RegexFunctions {
       char c = pattern.charAt(i);
       if (c == '\\' && i + 1 < pattern.length()) {
         out.append(c).append(pattern.charAt(++i));
+      } else if (inBracket && pattern.startsWith("[:", i) && pattern.indexOf(":]", i) > i) {
+        int end = pattern.indexOf(":]", i) + 1;
+        out.append(pattern, i, end + 1);
+        i = end;
       } else if (inBracket || c == '[') {
         inBracket = c != ']';
         out.append(c);

@@ -32,12 +32,15 @@ final class Series {
           BigDecimal step = row.count() > 2 ? row.numeric(2) : BigDecimal.ONE;
           return series(row.numeric(0), row.numeric(1), step.signum(), step::add);
         });
-    for (String type : List.of("timestamp", "timestamptz")) {
+    for (String declaration :
+        List.of(
+            "generate_series(timestamp, timestamp, interval) timestamp",
+            "generate_series(timestamptz, timestamptz, interval, text?) timestamptz")) {
       library.addSet(
-          "generate_series(T, T, interval) T".replace("T", type),
+          declaration,
           row -> {
             Interval step = row.interval(2);
-            ZoneId zone = Times.zoneOf(row.type(0), row.zone());
+            ZoneId zone = Times.zoneOf(row.type(0), row.zone(3));
             return series(
                 row.whole(0),
                 row.whole(1),

@@ -1,7 +1,6 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.base.Splitter;
-import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -15,7 +14,9 @@ import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.airlift.slice.Slices;
+import java.text.Normalizer;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -74,6 +75,9 @@ final class StringFunctions {
     library.add("overlay(text, text, int4, int4?) text", StringFunctions::overlay);
     library.add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0));
     library.add("chr(int4) text", row -> character(row.integer(0)));
+    library.add("normalize(text, text?) text", row -> Normalizer.normalize(row.text(0), form(row)));
+    library.add(
+        "is_normalized(text, text?) bool", row -> Normalizer.isNormalized(row.text(0), form(row)));
     library.add("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.add("to_hex(int8) text", row -> Long.toHexString(row.whole(0)));
   }
@@ -84,9 +88,10 @@ final class StringFunctions {
     library.alias("character_length", "char_length");
     library.alias("length", "char_length");
     library.addKernel("octet_length(text) int4", Loops.measure(Slice::length));
-    library.add(
-        "octet_length(bpchar) int4",
-        row -> Utf8.encodedLength(Texts.padded(row.text(0), row.type(0))));
+    library.addKernel("octet_length(bpchar) int4", Loops.measure(Slice::length));
+    library.addKernel(
+        "unpadded(bpchar) text",
+        batch -> Loops.mapBytes(batch, (text, _) -> SliceUtf8.rightTrim(text, new int[] {' '})));
     library.addKernel(
         "bit_length(text) int4", Loops.measure(text -> (long) text.length() * Byte.SIZE));
     library.addKernel(
@@ -147,6 +152,14 @@ final class StringFunctions {
             .filter(i -> row.nullable(i) != null)
             .mapToObj(i -> TextFormat.format(row.type(i), row.value(i), row.zone()))
             .collect(Collectors.joining(separator)));
+  }
+
+  private static Normalizer.Form form(Row row) {
+    String name = row.text(1, "NFC").toUpperCase(Locale.ROOT);
+    if (!name.matches("NFK?[CD]")) {
+      throw Errors.invalidParameter("invalid normalization form");
+    }
+    return Normalizer.Form.valueOf(name);
   }
 
   private static String capitalize(String text) {

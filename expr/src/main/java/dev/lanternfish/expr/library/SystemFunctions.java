@@ -3,7 +3,9 @@ package dev.lanternfish.expr.library;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.value.Errors;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
@@ -15,8 +17,32 @@ final class SystemFunctions {
 
   static void declare(Library library) {
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
-    library.add("pg_typeof(any) text", row -> row.type(0).unbounded().toString()).seesNulls();
+
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));
+    library.add(
+        "pg_size_pretty(numeric) text",
+        row -> {
+          if (row.numeric(0).scale() > 0) {
+            throw SqlException.unsupported("pg_size_pretty of a number with a fraction");
+          }
+          return prettySize(row.numeric(0).longValueExact());
+        });
+    // The second argument only carries the type.
+    library
+        .add(
+            "reads_as(text, any) bool",
+            row ->
+                row.nullable(0) == null
+                    ? null
+                    : Errors.isValidInput(
+                        () ->
+                            CastKernels.cast(
+                                row.text(0),
+                                SqlType.TEXT,
+                                row.type(1),
+                                false,
+                                row.batch().context())))
+        .seesNulls();
     // Volatile, so that it is never folded. Its call may declare any type, since it returns
     // nothing.
     library

@@ -6,12 +6,11 @@ import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.template.DateReader;
 import dev.lanternfish.expr.template.DateTemplate;
 import dev.lanternfish.expr.template.DateWriter;
+import dev.lanternfish.expr.template.NumberReader;
 import dev.lanternfish.expr.template.NumberTemplate;
-import dev.lanternfish.expr.value.Decimals;
-import java.math.BigDecimal;
-import java.util.HashMap;
+import dev.lanternfish.expr.template.NumberWriter;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +29,18 @@ final class TemplateFunctions {
                   ? null
                   : DateWriter.write(row.value(0), row.type(0), template, row.zone()));
     }
-    for (String type : List.of("int4", "int8", "numeric", "float8")) {
+    for (String type : List.of("int4", "int8", "numeric", "float4", "float8")) {
       add(
           library,
           "to_char(" + type + ", text) text",
-          NumberTemplate::new,
-          (row, template) -> template.write(exact(row.value(0))));
+          NumberTemplate::parse,
+          (row, template) -> NumberWriter.write(row.value(0), row.type(0).kind(), template));
     }
     add(
         library,
         "to_number(text, text) numeric",
-        NumberTemplate::new,
-        (row, template) -> template.read(row.text(0)));
+        NumberTemplate::parse,
+        (row, template) -> NumberReader.read(row.text(0), template));
     add(
         library,
         "to_date(text, text) date",
@@ -54,29 +53,11 @@ final class TemplateFunctions {
         (row, template) -> new DateReader(row.text(0), template).instant(row.zone()));
   }
 
-  private interface Templated<T> {
-    @Nullable Object apply(Row row, T template);
-  }
-
-  /** A template is parsed once for the rows of a batch that share it. */
   private static <T> void add(
-      Library library, String declaration, Function<String, T> parse, Templated<T> function) {
-    library.addKernel(
-        declaration,
-        batch -> {
-          Map<String, T> parsed = new HashMap<>();
-          return Kernel.byRow(
-                  row -> function.apply(row, parsed.computeIfAbsent(row.text(1), parse)))
-              .apply(batch);
-        });
-  }
-
-  private static BigDecimal exact(Object number) {
-    return switch (number) {
-      case Long whole -> BigDecimal.valueOf(whole);
-      case Double real when Double.isFinite(real) -> new BigDecimal(real);
-      case BigDecimal decimal -> decimal;
-      default -> throw Decimals.notFinite();
-    };
+      Library library,
+      String declaration,
+      Function<String, T> parse,
+      BiFunction<Row, T, @Nullable Object> function) {
+    library.addKernel(declaration, Kernel.withParsed(parse, function));
   }
 }

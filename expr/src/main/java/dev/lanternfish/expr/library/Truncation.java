@@ -10,7 +10,6 @@ import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.CalendarUnit;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Times;
-import dev.lanternfish.expr.value.Zones;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
 import java.time.DayOfWeek;
@@ -55,10 +54,7 @@ final class Truncation {
     for (int position = 0; position < result.length; position++) {
       if (truncate == null || !constant) {
         Row row = new Row(batch, position);
-        truncate =
-            truncation(
-                unit(row.text(0)),
-                named ? Zones.resolve(row.text(2)) : Times.zoneOf(batch.type(), row.zone()));
+        truncate = truncation(unit(row.text(0)), Times.zoneOf(batch.type(), row.zone(2)));
       }
       result[position] = truncate.applyAsLong(values[position]);
     }

@@ -1,14 +1,17 @@
 package dev.lanternfish.expr.regex;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.expr.value.Errors;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,39 +23,41 @@ public final class Regex {
       ThreadLocal.withInitial(
           () -> CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).build());
 
-  private final Pattern pattern;
-  private final List<Integer> groupNumbers;
+  private final RegexSyntax syntax;
+  private final @Nullable Pattern linear;
+  private final Supplier<Backtracker> backtracker;
+  private final Supplier<Backtracker> mirror;
 
   /** One match: where it lies, and what each group caught. */
-  public record Match(int start, int end, List<@Nullable String> groups) {}
+  public record Match(int start, int end, Supplier<List<@Nullable String>> caught) {
+    static Match of(int start, int end, int groups, IntFunction<@Nullable String> group) {
+      List<@Nullable String> caught = IntStream.rangeClosed(1, groups).mapToObj(group).toList();
+      return new Match(start, end, () -> caught);
+    }
+
+    public List<@Nullable String> groups() {
+      return caught.get();
+    }
+  }
 
   private Regex(String source, String flags) {
-    int options = Pattern.DOTALL;
-    boolean literal = false;
-    for (char flag : flags.toCharArray()) {
-      switch (flag) {
-        case 'i' -> options |= Pattern.CASE_INSENSITIVE;
-        case 'c' -> options &= ~Pattern.CASE_INSENSITIVE;
-        case 'm', 'n' -> options = (options & ~Pattern.DOTALL) | Pattern.MULTILINE;
-        case 's' -> options = (options & ~Pattern.MULTILINE) | Pattern.DOTALL;
-        case 'q' -> literal = true;
-        case 'g', 't' -> {}
-        case 'b', 'e', 'p', 'w', 'x' ->
-            throw SqlException.unsupported("regular expression option " + flag);
-        default -> throw Errors.invalidParameter("invalid regular expression option");
-      }
-    }
-    RegexSyntax syntax =
-        new RegexSyntax(literal ? Pattern.quote(source) : source, (options & Pattern.DOTALL) == 0);
+    Options options = Options.of(source, flags);
+    RegexSyntax parsed = new RegexSyntax(options, false);
+    mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true), options));
+    syntax = parsed;
+    backtracker = Suppliers.memoize(() -> new Backtracker(parsed, options));
     try {
-      pattern =
-          Pattern.compile(
-              syntax.translation(),
-              options | (syntax.prefersLongest() ? Pattern.LONGEST_MATCH : 0));
+      linear =
+          syntax.needsBacktracking()
+              ? null
+              : Pattern.compile(
+                  syntax.whole().linear(),
+                  Pattern.DOTALL
+                      | (options.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0)
+                      | (prefersShortest() ? 0 : Pattern.LONGEST_MATCH));
     } catch (PatternSyntaxException e) {
       throw RegexSyntax.invalid(e.getDescription());
     }
-    groupNumbers = IntStream.rangeClosed(1, pattern.groupCount()).boxed().toList();
   }
 
   public static Regex of(String source, String flags) {
@@ -63,7 +68,8 @@ public final class Regex {
   }
 
   public boolean isFoundIn(String text) {
-    return pattern.matcher(text).find();
+    Pattern pattern = linearFor(text);
+    return pattern == null ? backtracker.get().isFoundIn(text) : pattern.matcher(text).find();
   }
 
   /**
@@ -71,9 +77,9 @@ public final class Regex {
    * moves on a character.
    */
   public Stream<Match> matches(String text, int from) {
-    Matcher matcher = pattern.matcher(text);
+    IntFunction<Optional<Match>> search = search(text);
     return Stream.iterate(
-            next(matcher, text, from),
+            search.apply(from),
             Optional::isPresent,
             last -> {
               Match match = last.orElseThrow();
@@ -83,17 +89,51 @@ public final class Regex {
                       : match.end() < text.length()
                           ? Character.charCount(text.codePointAt(match.end()))
                           : 1;
-              return next(matcher, text, match.end() + step);
+              return match.end() + step > text.length()
+                  ? Optional.empty()
+                  : search.apply(match.end() + step);
             })
-        .map(Optional::orElseThrow);
+        .map(Optional::orElseThrow)
+        .map(
+            match ->
+                syntax.splitsUnevenly()
+                    ? new Match(
+                        match.start(), match.end(), Suppliers.memoize(() -> onlySplit(text, match)))
+                    : match);
   }
 
-  private Optional<Match> next(Matcher matcher, String text, int from) {
-    if (from > text.length() || !matcher.find(from)) {
-      return Optional.empty();
+  /** The groups, if the opposite preferences give the same ones. */
+  private List<@Nullable String> onlySplit(String text, Match match) {
+    if (!match.groups().isEmpty() && !match.groups().equals(mirror.get().groupsOf(text, match))) {
+      throw SqlException.unsupported(
+          "reading the groups of a match that a repeated group or a choice can divide in several ways");
     }
-    return Optional.of(
-        new Match(
-            matcher.start(), matcher.end(), groupNumbers.stream().map(matcher::group).toList()));
+    return match.groups();
+  }
+
+  /** From an offset, the next match. RE2 finds the longest or the first, but not the shortest. */
+  private IntFunction<Optional<Match>> search(String text) {
+    Pattern pattern = linearFor(text);
+    if (pattern == null
+        || (prefersShortest() && !syntax.firstMatchIsBest() && pattern.matcher(text).find())) {
+      return backtracker.get().search(text);
+    }
+    Matcher matcher = pattern.matcher(text);
+    return from ->
+        matcher.find(from)
+            ? Optional.of(
+                Match.of(matcher.start(), matcher.end(), matcher.groupCount(), matcher::group))
+            : Optional.empty();
+  }
+
+  private @Nullable Pattern linearFor(String text) {
+    return syntax.hasWordEdges()
+            && text.codePoints().anyMatch(c -> c > Ascii.MAX && Character.isLetterOrDigit(c))
+        ? null
+        : linear;
+  }
+
+  private boolean prefersShortest() {
+    return syntax.whole().preference() == RegexSyntax.Preference.SHORTEST;
   }
 }

@@ -1,63 +1,102 @@
 package dev.lanternfish.expr.regex;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/** Rewrites a PostgreSQL pattern in RE2's syntax, and refuses what would need backtracking. */
+/**
+ * Rewrites a PostgreSQL pattern for RE2/J and for java.util.regex, and notes what it needs of them.
+ */
 final class RegexSyntax {
   /** Counted repeats are expanded, so nested ones multiply the size of the program. */
   private static final long MAX_PROGRAM = 20_000;
 
   private static final int MAX_DEPTH = 100;
   private static final int MAX_COUNT = 255;
-  private static final Pattern BOUND = Pattern.compile("\\{(\\d{1,9})(?:,(\\d{0,9}))?}");
-  private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
-  private static final Pattern CODE =
-      Pattern.compile("u(\\p{XDigit}{4})|U(\\p{XDigit}{8})|x(\\p{XDigit}+)");
+  private static final Pattern QUANTIFIER =
+      Pattern.compile("([*+?]|\\{(\\d{1,9})(,(\\d{1,9})?)?})(\\?)?");
+  private static final Pattern MISPLACED = Pattern.compile("[*+?]|\\{\\d");
+  private static final Pattern OPENING = Pattern.compile("\\((\\?(?::|<?[=!]))?");
+  private static final Pattern CONSTRAINT = Pattern.compile("[$^]|\\\\[AZyYmM]|\\[\\[:[<>]:]]");
+  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9])(?!\\d)");
 
-  /** RE2's classes hold only ASCII. */
-  private static final Map<String, String> CLASSES =
-      Map.of(
-          "alpha",
-          "\\pL",
-          "alnum",
-          "\\pL\\p{Nd}",
-          "word",
-          "\\pL\\p{Nd}_",
-          "upper",
-          "\\p{Lu}",
-          "lower",
-          "\\p{Ll}");
+  /**
+   * Whether a part would rather match much or little. The first part that cares decides for the
+   * whole.
+   */
+  enum Preference {
+    NONE,
+    LONGEST,
+    SHORTEST
+  }
 
-  private final String source;
-  private final boolean linewise;
-  private final StringBuilder out = new StringBuilder();
-  private int position;
-  private boolean lazy;
+  /**
+   * @param size about the size of its program
+   */
+  record Piece(String linear, String backtracking, long size, Preference preference) {
+    static Piece of(String text) {
+      return new Piece(text, text, 1, Preference.NONE);
+    }
 
-  RegexSyntax(String source, boolean linewise) {
-    this.source = source;
-    this.linewise = linewise;
-    readGroup(0);
-    if (position < source.length()) {
-      throw invalid("parentheses () not balanced");
+    static Piece join(List<Piece> pieces, String separator) {
+      long size = pieces.stream().mapToLong(Piece::size).sum();
+      if (size > MAX_PROGRAM) {
+        throw invalid("regular expression is too complex");
+      }
+      return new Piece(
+          pieces.stream().map(Piece::linear).collect(Collectors.joining(separator)),
+          pieces.stream().map(Piece::backtracking).collect(Collectors.joining(separator)),
+          size,
+          pieces.stream()
+              .map(Piece::preference)
+              .filter(preference -> preference != Preference.NONE)
+              .findFirst()
+              .orElse(Preference.NONE));
+    }
+
+    Piece between(String before, String after, long times, Preference outer) {
+      return new Piece(before + linear + after, before + backtracking + after, size * times, outer);
     }
   }
 
-  String translation() {
-    return out.toString();
-  }
+  private final Cursor in;
+  private final Options options;
+  private final boolean mirrored;
+  private final Characters characters;
+  private final Piece whole;
+  private final Set<Preference> quantifiers = EnumSet.noneOf(Preference.class);
+  private int groups;
+  private int lookarounds;
+  private boolean needsBacktracking;
+  private boolean hasWordEdges;
+  private boolean branches;
+  private boolean splitsUnevenly;
 
-  /** PostgreSQL takes the longest match, unless the pattern asks for a short one. */
-  boolean prefersLongest() {
-    return !lazy;
+  /**
+   * @param mirrored whether each quantifier and choice is to prefer the opposite
+   */
+  RegexSyntax(Options options, boolean mirrored) {
+    this.mirrored = mirrored;
+    this.in = new Cursor(options.body());
+    this.options = options;
+    this.characters = new Characters(in, options);
+    this.whole =
+        options.literal()
+            ? Piece.join(
+                options.body().codePoints().mapToObj(Characters::literal).map(Piece::of).toList(),
+                "")
+            : alternatives(0);
+    if (!options.literal() && !in.atEnd()) {
+      throw invalid("parentheses () not balanced");
+    }
   }
 
   static SqlException invalid(String reason) {
@@ -65,155 +104,149 @@ final class RegexSyntax {
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }
 
-  /** Reads up to a closing parenthesis or the end, and returns about the size of the program. */
-  private long readGroup(int depth) {
-    long size = 0;
-    long last = 0;
-    while (position < source.length() && source.charAt(position) != ')') {
-      Matcher bound = at(BOUND);
-      if (bound != null) {
-        int count =
-            Integer.parseInt(
-                bound.group(2) == null || bound.group(2).isEmpty()
-                    ? bound.group(1)
-                    : bound.group(2));
-        if (count > MAX_COUNT) {
-          throw invalid("invalid repetition count(s)");
-        }
-        size += last * count;
-        out.append(bound.group());
-        lazy |= source.startsWith("?", position);
-      } else {
-        last = readAtom(depth);
-        size += last;
-      }
-      if (size > MAX_PROGRAM || depth > MAX_DEPTH) {
-        throw invalid("regular expression is too complex");
-      }
-    }
-    return size;
+  Piece whole() {
+    return whole;
   }
 
-  private long readAtom(int depth) {
-    char c = source.charAt(position++);
-    switch (c) {
-      case '\\' -> readEscape(false);
-      case '[' -> readBracket();
-      case '(' -> {
-        if (Stream.of("?=", "?!", "?<=", "?<!")
-            .anyMatch(look -> source.startsWith(look, position))) {
-          throw SqlException.unsupported("lookahead or lookbehind in a regular expression");
-        }
-        out.append(c);
-        long size = readGroup(depth + 1);
-        if (position++ == source.length()) {
-          throw invalid("parentheses () not balanced");
-        }
-        out.append(')');
-        return size + 1;
-      }
-      default -> {
-        lazy |= "*+?".indexOf(c) >= 0 && source.startsWith("?", position);
-        out.append(c);
-      }
-    }
-    return 1;
+  boolean needsBacktracking() {
+    return needsBacktracking || characters.nestsBrackets();
   }
 
-  private void readBracket() {
-    boolean negated = source.startsWith("^", position);
-    position += negated ? 1 : 0;
-    out.append(negated ? "[^" : "[");
-    for (int first = position; position == first || !source.startsWith("]", position); ) {
-      if (position >= source.length()) {
-        throw invalid("brackets [] not balanced");
-      }
-      Matcher named = at(NAMED_CLASS);
-      char c = named == null ? source.charAt(position++) : 0;
-      if (named != null) {
-        out.append(CLASSES.getOrDefault(named.group(1), named.group()));
-      } else if (c == '\\') {
-        readEscape(true);
-      } else if (c == '['
-          && Stream.of(".", "=", ":<", ":>").anyMatch(mark -> source.startsWith(mark, position))) {
-        throw SqlException.unsupported("a collating element in a regular expression");
-      } else {
-        out.append(
-                c == '[' || c == ']' || (c == '-' && source.startsWith("]", position)) ? "\\" : "")
-            .append(c);
-      }
-    }
-    position++;
-    out.append(negated && linewise ? "\\n]" : "]");
-  }
-
-  private void readEscape(boolean inBracket) {
-    Matcher code = at(CODE);
-    if (code != null) {
-      out.append("\\x{").append(code.group().substring(1)).append('}');
-      return;
-    }
-    if (position == source.length()) {
-      throw invalid("invalid escape \\ sequence");
-    }
-    char c = source.charAt(position++);
-    String word = requireNonNull(CLASSES.get("word"));
-    out.append(
-        switch (c) {
-          case 'w' -> inBracket ? word : "[" + word + "]";
-          case 'W' -> inBracket ? "\\W" : "[^" + word + "]";
-          case 'y' -> "\\b";
-          case 'Y' -> "\\B";
-          case 'm' ->
-              wordEdge(
-                  position < source.length()
-                      && (isWord(source.charAt(position))
-                          || source.startsWith("\\w", position)
-                          || source.startsWith("(", position)));
-          case 'M' ->
-              wordEdge(
-                  position > 2
-                      && (isWord(source.charAt(position - 3))
-                          || source.startsWith("\\w+", position - 5)
-                          || source.charAt(position - 3) == ')'));
-          case 'Z' -> "\\z";
-          case 'b' -> "\\x08";
-          case 'B' -> "\\\\";
-          case 'e' -> "\\x1B";
-          case 'A', 'a', 'd', 'D', 'f', 'n', 'r', 's', 'S', 't', 'v' -> "\\" + c;
-          default -> {
-            if (Character.isDigit(c)) {
-              throw SqlException.unsupported("a back reference in a regular expression");
-            }
-            if (Character.isLetter(c)) {
-              throw invalid("invalid escape \\ sequence");
-            }
-            yield c < 0x80 ? "\\" + c : Character.toString(c);
-          }
-        });
+  /** RE2 sees only ASCII letters as part of a word. */
+  boolean hasWordEdges() {
+    return hasWordEdges;
   }
 
   /**
-   * RE2 knows only a boundary, which is a word's start or end if the word is spelt out beside it.
+   * Whether the first match that backtracking finds is sure to have the length that the pattern
+   * prefers.
    */
-  private static String wordEdge(boolean besideWord) {
-    if (!besideWord) {
-      throw SqlException.unsupported("\\m or \\M that is not beside a word");
-    }
-    return "\\b";
+  boolean firstMatchIsBest() {
+    return !branches && quantifiers.size() < 2;
   }
 
-  private static boolean isWord(char c) {
-    return c < 0x80 && Character.isLetterOrDigit(c);
+  /**
+   * Whether it repeats a group, or has a choice, whose length varies. PostgreSQL may then divide a
+   * match among the groups in another way than either engine.
+   */
+  boolean splitsUnevenly() {
+    return splitsUnevenly;
   }
 
-  /** Consumes a match at the position, if there is one. */
-  private @Nullable Matcher at(Pattern token) {
-    Matcher matcher = token.matcher(source).region(position, source.length());
-    if (!matcher.lookingAt()) {
-      return null;
+  private Piece alternatives(int depth) {
+    if (depth > MAX_DEPTH) {
+      throw invalid("regular expression is too complex");
     }
-    position = matcher.end();
-    return matcher;
+    int groupsBefore = groups;
+    List<Piece> choices = new ArrayList<>();
+    do {
+      List<Piece> sequence = new ArrayList<>();
+      while (!in.atEnd() && !in.at("|") && !in.at(")")) {
+        sequence.add(term(depth));
+      }
+      choices.add(Piece.join(sequence, ""));
+    } while (in.accept("|"));
+    if (choices.size() == 1) {
+      return choices.getFirst();
+    }
+    branches = true;
+    // Both engines try choices in order, where PostgreSQL takes the longest.
+    if (groups == groupsBefore) {
+      choices.sort(Comparator.comparingLong(choice -> mirrored ? choice.size() : -choice.size()));
+    }
+    splitsUnevenly |=
+        depth > 0
+            && (groups > groupsBefore
+                || choices.stream().anyMatch(choice -> choice.preference() != Preference.NONE));
+    return Piece.join(choices, "|").between("", "", 1, Preference.LONGEST);
+  }
+
+  private Piece term(int depth) {
+    if (in.accept(MISPLACED) != null) {
+      throw invalid("quantifier operand invalid");
+    }
+    Matcher constraint = in.accept(CONSTRAINT);
+    if (constraint != null) {
+      return constraint(constraint.group());
+    }
+    Matcher reference = in.accept(BACK_REFERENCE);
+    if (reference != null) {
+      if (Integer.parseInt(reference.group(1)) > groups) {
+        throw invalid("invalid backreference number");
+      }
+      needsBacktracking = true;
+      branches = true;
+      return quantified(Piece.of(reference.group()), true);
+    }
+    Matcher opening = in.accept(OPENING);
+    return opening == null
+        ? quantified(Piece.of(characters.read()), false)
+        : group(opening.group(), depth);
+  }
+
+  private Piece group(String opening, int depth) {
+    boolean looks = opening.endsWith("=") || opening.endsWith("!");
+    boolean captures = opening.equals("(") && lookarounds == 0;
+    groups += captures ? 1 : 0;
+    lookarounds += looks ? 1 : 0;
+    Piece inner = alternatives(depth + 1);
+    lookarounds -= looks ? 1 : 0;
+    if (!in.accept(")")) {
+      throw invalid("parentheses () not balanced");
+    }
+    needsBacktracking |= looks;
+    return looks
+        ? inner.between(opening, ")", 1, Preference.NONE)
+        : quantified(inner.between(captures ? "(" : "(?:", ")", 1, inner.preference()), true);
+  }
+
+  private Piece quantified(Piece atom, boolean compound) {
+    Matcher quantifier = in.accept(QUANTIFIER);
+    if (quantifier == null) {
+      return atom;
+    }
+    int least = Integer.parseInt(Objects.requireNonNullElse(quantifier.group(2), "1"));
+    int most = quantifier.group(4) == null ? least : Integer.parseInt(quantifier.group(4));
+    if (most > MAX_COUNT || most < least) {
+      throw invalid("invalid repetition count(s)");
+    }
+    splitsUnevenly |=
+        compound
+            && (atom.preference() != Preference.NONE || atom.size() == 0)
+            && !quantifier.group().equals("?");
+    if (quantifier.group(2) != null && quantifier.group(3) == null) {
+      return atom.between("", quantifier.group(1), most, atom.preference());
+    }
+    Preference preference = quantifier.group(5) == null ? Preference.LONGEST : Preference.SHORTEST;
+    quantifiers.add(preference);
+    branches |= compound;
+    return atom.between(
+        "",
+        quantifier.group(1) + ((preference == Preference.SHORTEST) != mirrored ? "?" : ""),
+        Math.max(1, most),
+        preference);
+  }
+
+  private Piece constraint(String written) {
+    boolean lines = options.anchorsAtLines();
+    return switch (written) {
+      case "^" ->
+          lines ? new Piece("(?m:^)", "(?<![^\\n])", 0, Preference.NONE) : constraint("\\A");
+      case "$" -> lines ? new Piece("(?m:$)", "(?![^\\n])", 0, Preference.NONE) : constraint("\\Z");
+      case "\\A" -> new Piece("\\A", "\\A", 0, Preference.NONE);
+      case "\\Z" -> new Piece("\\z", "\\z", 0, Preference.NONE);
+      case "\\y" -> wordEdge("\\b", "(?:(?<!W)(?=W)|(?<=W)(?!W))");
+      case "\\Y" -> wordEdge("\\B", "(?:(?<!W)(?!W)|(?<=W)(?=W))");
+      default -> {
+        needsBacktracking = true;
+        yield wordEdge("", written.matches("\\\\m|.*<.*") ? "(?<!W)(?=W)" : "(?<=W)(?!W)");
+      }
+    };
+  }
+
+  private Piece wordEdge(String linear, String backtracking) {
+    hasWordEdges = true;
+    return new Piece(
+        linear, backtracking.replace("W", "[" + Characters.WORD + "]"), 0, Preference.NONE);
   }
 }

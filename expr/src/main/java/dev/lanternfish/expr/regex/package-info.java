@@ -1,2 +1,2 @@
-/** PostgreSQL's regular expressions, run by RE2/J in time that is linear in the text. */
+/** PostgreSQL's regular expressions, in time that is linear in the text. */
 package dev.lanternfish.expr.regex;

@@ -28,6 +28,10 @@ public final class DateWriter {
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
+  /** Java has names of its own for many zones, where the time zone database has an offset. */
+  private static final String AGREED_ABBREVIATIONS =
+      "UTC|GMT|(AK|[ECMP]|A[EC]|NZ)[SD]T|[CEW]ES?T|(B|J|K|H|I|AW|SA)ST|MSK|HKT";
+
   private final Interval parts;
   private final @Nullable ZonedDateTime moment;
   private final boolean zoned;
@@ -61,16 +65,18 @@ public final class DateWriter {
     long fraction = micros % Times.MICROS_PER_SECOND;
     String name = token.name();
     return switch (name) {
-      case "" -> token.text();
+      case "", " " -> token.text();
+      case "FX" -> "";
       case "HH24" -> number(token, hours, 2);
       case "HH", "HH12" -> number(token, hours % 12 == 0 ? 12 : hours % 12, 2);
       case "MI" -> number(token, micros / Times.MICROS_PER_MINUTE % 60, 2);
       case "SS" -> number(token, micros / Times.MICROS_PER_SECOND % 60, 2);
       case "SSSS", "SSSSS" -> number(token, micros / Times.MICROS_PER_SECOND, 1);
-      case "MS" -> padded(fraction / 1000, 3);
-      case "US" -> padded(fraction, 6);
-      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-          padded(fraction, 6).substring(0, name.charAt(2) - '0');
+      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
+        int digits = name.equals("MS") ? 3 : name.equals("US") ? 6 : name.charAt(2) - '0';
+        long value = fraction / Decimals.shift(1, 6 - digits);
+        yield padded(value, value < 0 ? digits - 1 : digits) + ordinal(value, token.ordinal());
+      }
       case "AM", "PM", "A.M.", "P.M." ->
           word(token, (hours % 24 < 12 ? "A" : "P") + name.substring(1), 0);
       case "YYYY", "YYY", "YY", "Y" ->
@@ -80,8 +86,11 @@ public final class DateWriter {
                   ? parts.months() / 12
                   : Math.abs(Times.calendarYear(moment.toLocalDate())));
       case "MM" -> number(token, moment == null ? parts.months() % 12 : moment.getMonthValue(), 2);
-      case "DD" -> number(token, parts.days(), name.length());
+      case "DD" -> number(token, parts.days(), parts.days() < 0 ? 1 : 2);
       default -> {
+        if (moment == null && name.matches("I?DDD|I?W|WW|Q|CC|J|RM|Y,YYY|IY*")) {
+          throw SqlException.unsupported("the template field " + name + " for an interval");
+        }
         if (moment == null) {
           throw new SqlException(
               SqlState.INVALID_DATETIME_FORMAT,
@@ -119,16 +128,21 @@ public final class DateWriter {
       case "TZH" -> (offset < 0 ? "-" : "+") + padded(Math.abs(offset) / 3600, 2);
       case "TZM" -> padded(Math.abs(offset) / 60 % 60, 2);
       case "OF" -> DateTimePrinter.offset(date.getOffset());
-      default ->
-          !zoned
-              ? ""
-              : word(
-                  token,
-                  date.getZone().equals(ZoneOffset.UTC)
-                      ? "UTC"
-                      : DateTimeFormatter.ofPattern("zzz", Locale.US).format(date),
-                  0);
+      default -> zoned ? word(token, abbreviation(date), 0) : "";
     };
+  }
+
+  private static String abbreviation(ZonedDateTime date) {
+    String name =
+        date.getZone().equals(ZoneOffset.UTC)
+            ? "UTC"
+            : DateTimeFormatter.ofPattern("zzz", Locale.US).format(date);
+    if (!name.matches(AGREED_ABBREVIATIONS)
+        || date.getYear() < 1970
+        || date.getZone().getId().matches("Antarctica/.*|.*/(Colombo|Minsk)")) {
+      throw SqlException.unsupported("the template field TZ in this time zone");
+    }
+    return name;
   }
 
   private static String year(DateTemplate.Token token, int year) {

@@ -1,134 +1,73 @@
 package dev.lanternfish.expr.template;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.expr.value.Decimals;
-import dev.lanternfish.expr.value.Texts;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
- * A template such as {@code FM999,990.00}: text, then one run of digits with a sign at either end,
- * then text.
+ * A template such as {@code FM999,990.00}, taken apart.
+ *
+ * @param parts each a field in upper case, with D as a point and G as a comma, or else literal text
+ *     after a double quote
+ * @param trimmed whether FM turns off padding
  */
-public final class NumberTemplate {
-  private static final String TEXT = "((?:\"[^\"]*\"|[ $%#:/()+*=_-])*)";
-  private static final Pattern SYNTAX =
+public record NumberTemplate(List<String> parts, boolean trimmed) {
+  private static final int MAX_LENGTH = 200;
+  private static final Pattern TOKEN =
       Pattern.compile(
-          "(FM)?" + TEXT + "(S)?([09,G]*)(?:([.D])([09]*))?(S|MI|TH)?" + TEXT,
-          Pattern.CASE_INSENSITIVE);
+          "(FM|fm)|(th)|(EEEE|MI|PL|PR|RN|SG|SP|TH|eeee|mi|pl|pr|rn|sg|sp|[09.,BCDGLSVbcdglsv])|\"((?:\\\\.|[^\"])*+)\"?|\\\\(\")|(.)",
+          Pattern.DOTALL);
 
-  private final boolean trimmed;
-  private final String prefix;
-  private final boolean signFirst;
-  private final String whole;
-  private final boolean hasPoint;
-  private final String fraction;
-  private final String marker;
-  private final String suffix;
+  /** Digits with at most one point, and at most one kind of sign, which stands at an end. */
+  private static final Pattern SUPPORTED =
+      Pattern.compile("(S|MI|SG)?N(TH|th)?|N(S|MI|SG|PR)".replace("N", "[09]+(\\.[09]+)?"));
 
-  public NumberTemplate(String template) {
-    Matcher parts = SYNTAX.matcher(template);
-    if (template.length() > 200
-        || !parts.matches()
-        || CharMatcher.anyOf("09").matchesNoneOf(template)) {
+  public static NumberTemplate parse(String template) {
+    List<String> parts = new ArrayList<>();
+    boolean trimmed = false;
+    for (Matcher token = TOKEN.matcher(template);
+        template.length() <= MAX_LENGTH && token.find(); ) {
+      String field = token.group(2) != null ? "th" : token.group().toUpperCase(Locale.ROOT);
+      if (token.group(1) != null) {
+        trimmed = true;
+      } else if (token.group(2) != null || token.group(3) != null) {
+        parts.add(field.equals("D") ? "." : field.equals("G") ? "," : field);
+      } else {
+        parts.add(
+            '"'
+                + (token.group(4) != null
+                    ? token.group(4).replaceAll("\\\\(.)", "$1")
+                    : token.group(token.group(5) == null ? 6 : 5)));
+      }
+    }
+    String fields =
+        parts.stream().filter(part -> !part.matches("(?s)[,L]|\".*")).collect(Collectors.joining());
+    if (!SUPPORTED.matcher(fields).matches()) {
       throw SqlException.unsupported(
-          "a number template with fields other than FM, 9, 0, S, MI, TH and separators");
+          "a number template other than digits with a sign at one end, separators and text");
     }
-    trimmed = parts.group(1) != null;
-    prefix = parts.group(2).replace("\"", "");
-    signFirst = parts.group(3) != null;
-    whole = parts.group(4).replaceAll("[Gg]", ",");
-    hasPoint = parts.group(5) != null;
-    fraction = Objects.requireNonNullElse(parts.group(6), "");
-    marker = Objects.requireNonNullElse(parts.group(7), "");
-    suffix = parts.group(8).replace("\"", "");
+    return new NumberTemplate(List.copyOf(parts), trimmed);
   }
 
-  public String write(BigDecimal value) {
-    BigDecimal rounded = value.abs().setScale(fraction.length(), RoundingMode.HALF_UP);
-    boolean negative = value.signum() < 0 && rounded.signum() != 0;
-    String digits = rounded.toBigInteger().toString();
-    boolean overflows = digits.length() > whole.replace(",", "").length() && !digits.equals("0");
-    String before =
-        overflows
-            ? whole.replaceAll("[09]", "#")
-            : writeWhole(
-                digits.equals("0")
-                        && hasPoint
-                        && (!trimmed || rounded.signum() != 0 || fraction.contains("0"))
-                    ? ""
-                    : digits);
-    String after = overflows ? "#".repeat(fraction.length()) : writeFraction(rounded);
-    String sign =
-        marker.equalsIgnoreCase("S") || marker.equalsIgnoreCase("MI")
-            ? ""
-            : negative ? "-" : signFirst ? "+" : trimmed ? "" : " ";
-    String padding = trimmed ? "" : " ".repeat(whole.length() - before.length());
-    return prefix
-        + padding
-        + sign
-        + before
-        + (hasPoint ? "." : "")
-        + after
-        + writeMarker(rounded, negative)
-        + suffix;
+  static boolean isPlace(String part) {
+    return part.equals("9") || part.equals("0") || part.equals(".");
   }
 
-  /** Reads the digits, sign and point of a text, as far as the template has places for them. */
-  public BigDecimal read(String text) {
-    List<String> sides =
-        Splitter.on('.').limit(2).splitToList(CharMatcher.anyOf("0123456789.").retainFrom(text));
-    if (sides.getFirst().length() > whole.replace(",", "").length()
-        || (sides.size() > 1 && !hasPoint)) {
-      throw SqlException.unsupported("to_number with more digits than its template has places");
-    }
-    return Decimals.parse(
-        (text.contains("-") ? "-" : "")
-            + sides.getFirst()
-            + (sides.size() > 1 ? "." + Texts.range(sides.getLast(), 0, fraction.length()) : ""));
+  /** The 9s, the 0s and the point. */
+  String places() {
+    return parts.stream().filter(NumberTemplate::isPlace).collect(Collectors.joining());
   }
 
-  /**
-   * Fills the places from the right, and stops at the first digit unless a 0 further left asks for
-   * zeros.
-   */
-  private String writeWhole(String digits) {
-    StringBuilder out = new StringBuilder();
-    int firstZero = whole.contains("0") ? whole.indexOf('0') : whole.length();
-    int left = digits.length();
-    for (int place = whole.length() - 1; place >= 0 && (left > 0 || place >= firstZero); place--) {
-      out.append(whole.charAt(place) == ',' ? ',' : left > 0 ? digits.charAt(--left) : '0');
-    }
-    return out.reverse().toString();
+  boolean has(String field) {
+    return parts.contains(field);
   }
 
-  private String writeFraction(BigDecimal rounded) {
-    String plain = rounded.toPlainString();
-    String digits = plain.substring(plain.length() - fraction.length());
-    return trimmed
-        ? digits.substring(
-            0,
-            Math.max(
-                fraction.lastIndexOf('0') + 1,
-                CharMatcher.is('0').trimTrailingFrom(digits).length()))
-        : digits;
-  }
-
-  private String writeMarker(BigDecimal rounded, boolean negative) {
-    return switch (marker.toUpperCase(Locale.ROOT)) {
-      case "S" -> negative ? "-" : "+";
-      case "MI" -> negative ? "-" : trimmed ? "" : " ";
-      default ->
-          negative || hasPoint
-              ? ""
-              : DateWriter.ordinal(rounded.remainder(BigDecimal.valueOf(100)).longValue(), marker);
-    };
+  boolean signLeads() {
+    return has("S")
+        && parts.subList(0, parts.indexOf("S")).stream().noneMatch(NumberTemplate::isPlace);
   }
 }

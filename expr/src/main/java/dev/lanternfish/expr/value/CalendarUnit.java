@@ -34,7 +34,7 @@ public enum CalendarUnit {
     for (CalendarUnit unit : values()) {
       String name = unit.name().toLowerCase(Locale.ROOT);
       Splitter.on(' ')
-          .split(name + " " + name + "s " + unit.aliases)
+          .split(name + (unit == QUARTER ? " " : " " + name + "s ") + unit.aliases)
           .forEach(alias -> BY_NAME.put(alias, unit));
     }
   }

@@ -42,4 +42,17 @@ public final class Errors {
   public static SqlException fieldOutOfRange() {
     return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range");
   }
+
+  /** Whether reading a value succeeds. Only a fault of the value itself counts as a no. */
+  public static boolean isValidInput(Runnable read) {
+    try {
+      read.run();
+      return true;
+    } catch (SqlException e) {
+      if (!e.state().code().startsWith("22")) {
+        throw e;
+      }
+      return false;
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.value;
 
 import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Category;
 import java.math.BigDecimal;
@@ -18,6 +19,9 @@ public final class Modifiers {
       case Interval interval when rounds ->
           new Interval(
               interval.months(), interval.days(), Times.round(interval.micros(), type.precision()));
+      // A tie rounds away from the moment that PostgreSQL counts from.
+      case Long micros when rounds && type.kind() != Kind.TIME ->
+          Times.round(micros - Times.MICROS_TO_2000, type.precision()) + Times.MICROS_TO_2000;
       case Long micros when rounds -> Times.round(micros, type.precision());
       default -> value;
     };

@@ -4,14 +4,16 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import io.airlift.slice.Slice;
+import java.nio.charset.StandardCharsets;
 
 /** Strings measured in code points, as PostgreSQL measures them. */
 public final class Texts {
   /** The most characters that a function will build into one value. */
   public static final int MAX_LENGTH = 1 << 26;
+
+  public static final int MAX_NAME_BYTES = 63;
 
   private Texts() {}
 
@@ -45,14 +47,20 @@ public final class Texts {
             SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
       }
     }
-    return type.kind() == Kind.CHAR ? trimTrailingSpaces(fitted) : fitted;
+    return switch (type.kind()) {
+      case CHAR -> fitted + " ".repeat(Math.max(0, type.precision() - length(fitted)));
+      case NAME -> cutName(fitted);
+      default -> fitted;
+    };
   }
 
-  /** A value of type character with the spaces that are not stored. */
-  public static String padded(String text, SqlType type) {
-    return type.kind() == Kind.CHAR
-        ? text + " ".repeat(Math.max(0, type.precision() - length(text)))
-        : text;
+  /** As much of a name as PostgreSQL keeps. */
+  public static String cutName(String name) {
+    String kept = range(name, 0, MAX_NAME_BYTES);
+    while (kept.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
+      kept = range(kept, 0, length(kept) - 1);
+    }
+    return kept;
   }
 
   public static int checkLength(long length) {

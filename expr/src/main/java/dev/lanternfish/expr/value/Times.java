@@ -16,6 +16,9 @@ public final class Times {
   public static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
   public static final long MICROS_PER_DAY = 24 * MICROS_PER_HOUR;
 
+  public static final long DAYS_TO_2000 = 10_957;
+  public static final long MICROS_TO_2000 = DAYS_TO_2000 * MICROS_PER_DAY;
+
   /** The first day of the Julian count, in 4714 BC. */
   private static final long FIRST_DAY = -2_440_588;
 

@@ -10,19 +10,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Time zones by the names that PostgreSQL knows, in any case. */
 public final class Zones {
   private static final Pattern OFFSET =
       Pattern.compile("([a-z]{3,})?([+-])?(\\d{1,2}?)(?::?(\\d\\d)(?::(\\d\\d))?)?");
+  private static final Map<String, ZoneId> REGIONS =
+      ZoneId.getAvailableZoneIds().stream()
+          .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), ZoneId::of));
   private static final Map<String, ZoneId> NAMED = named();
 
   private Zones() {}
 
+  /** A session's zone. Here CET is the zone with summer time, and not the offset of that name. */
+  public static ZoneId resolve(String name) {
+    String key = name.toLowerCase(Locale.ROOT);
+    return REGIONS.containsKey(key) && !key.equals("utc") ? REGIONS.get(key) : ofArgument(name);
+  }
+
   /**
    * The zone of AT TIME ZONE, where an offset follows POSIX and so counts hours west of Greenwich.
    */
-  public static ZoneId resolve(String name) {
+  public static ZoneId ofArgument(String name) {
     return find(name, true).orElseThrow(Zones::unknown);
   }
 
@@ -41,6 +51,9 @@ public final class Zones {
     if (NAMED.containsKey(key) || !offset.matches()) {
       return Optional.ofNullable(NAMED.get(key));
     }
+    if (posix && offset.group(4) != null && !key.contains(":")) {
+      return Optional.empty();
+    }
     int seconds = 0;
     for (int group = 3; group <= 5; group++) {
       seconds =
@@ -53,12 +66,11 @@ public final class Zones {
   }
 
   private static Map<String, ZoneId> named() {
-    Map<String, ZoneId> zones = new HashMap<>();
-    ZoneId.getAvailableZoneIds()
-        .forEach(id -> zones.put(id.toLowerCase(Locale.ROOT), ZoneId.of(id)));
+    Map<String, ZoneId> zones = new HashMap<>(REGIONS);
     String abbreviations =
         "z=Z utc=Z gmt=Z wet=Z est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06 pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10"
-            + " ast=-04 adt=-03 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 ist=+02 hkt=+08 sgt=+08 jst=+09 kst=+09 aest=+10 aedt=+11 nzst=+12 nzdt=+13";
+            + " ast=-04 adt=-03 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 ist=+02 hkt=+08 sgt=+08 jst=+09 kst=+09 aest=+10 aedt=+11 nzst=+12 nzdt=+13"
+            + " met=+01 mest=+02 awst=+08 acst=+09:30 acdt=+10:30 brt=-03 nst=-03:30 ndt=-02:30 wat=+01 sast=+02 eat=+03 idt=+03 pkt=+05 ict=+07 pht=+08";
     Splitter.on(' ')
         .withKeyValueSeparator('=')
         .split(abbreviations)

@@ -33,7 +33,12 @@ public final class Accumulators {
       case "bit_or" -> reducing((a, b) -> (Long) a | (Long) b);
       case "bit_xor" -> reducing((a, b) -> (Long) a ^ (Long) b);
       case "array_agg" -> new Folds(_ -> new ArrayFold());
-      case "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg" ->
+      case "string_agg",
+          "json_agg",
+          "json_agg_rows",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg" ->
           new Folds(_ -> TextFold.create(function, zone));
       default ->
           new Folds(

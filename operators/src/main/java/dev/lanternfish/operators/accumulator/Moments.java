@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.accumulator;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
@@ -37,8 +38,14 @@ final class Moments implements Fold.Mergeable {
       xx += dx * dx * weight;
       yy += dy * dy * weight;
       xy += dx * dy * weight;
+      checkOverflow();
     }
     return 0;
+  }
+
+  /** An infinite input leaves an infinite sum, and NaN elsewhere. */
+  private void checkOverflow() {
+    Floats.check(xx + yy, !Double.isFinite(sumX + sumY), true);
   }
 
   @Override
@@ -97,5 +104,6 @@ final class Moments implements Fold.Mergeable {
     xx += saved.readDouble();
     yy += saved.readDouble();
     xy += saved.readDouble();
+    checkOverflow();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.accumulator;
 
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonValues;
 import dev.lanternfish.expr.value.Texts;
@@ -40,7 +41,14 @@ final class TextFold implements Fold {
         (arguments, row) ->
             JsonValues.toJson(arguments.getLast().get(row), arguments.getLast().type(), zone);
     if (!function.contains("object")) {
-      return new TextFold(value, (_, _) -> ", ", joined -> finish.apply("[" + joined + "]"));
+      // PostgreSQL starts a line for each row or array.
+      Piece comma =
+          (arguments, row) ->
+              (function.equals("json_agg_rows") || arguments.getFirst().type().kind() == Kind.ARRAY)
+                      && arguments.getFirst().get(row) != null
+                  ? ", \n "
+                  : ", ";
+      return new TextFold(value, comma, joined -> finish.apply("[" + joined + "]"));
     }
     Piece member =
         (arguments, row) ->

@@ -64,7 +64,8 @@ final class AggregateBinder {
     if (aggregation.withinGroup()) {
       return orderedSet(call, inside, filter);
     }
-    List<Term> bound = new RowBinder(inside).arguments(call.name(), written);
+    List<Term> bound =
+        new RowBinder(inside).arguments(call.name(), written, aggregation.distinct());
     Signature signature = typing.resolve(call.name(), bound);
     checkKind(call, signature.kind());
     List<Term> arguments =
@@ -86,9 +87,11 @@ final class AggregateBinder {
               item.descending(),
               item.nullsFirst()));
     }
+    boolean jsonRows =
+        call.name().equals("json_agg") && new RowBinder(inside).isRow(written.getFirst());
     return new Rel.AggregateValue(
         new Variable(call.name(), signature.result()),
-        call.name(),
+        jsonRows ? "json_agg_rows" : call.name(),
         arguments,
         aggregation.distinct(),
         filter,

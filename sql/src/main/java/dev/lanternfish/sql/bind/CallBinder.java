@@ -2,12 +2,14 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
@@ -34,8 +36,12 @@ final class CallBinder {
           "current_user",
           "current_catalog",
           "current_database");
-  private static final List<String> INTERVAL_PARTS =
-      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+  private static final Map<String, List<String>> PARAMETER_NAMES =
+      Map.of(
+          "make_interval", List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
+          "make_date", List.of("year", "month", "day"),
+          "make_time", List.of("hour", "min", "sec"),
+          "make_timestamp", List.of("year", "month", "mday", "hour", "min", "sec"));
   private static final Set<String> CAST_FUNCTIONS =
       Set.of("date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz");
 
@@ -75,7 +81,7 @@ final class CallBinder {
       AggregateBinder.checkPlace(scope);
       return scope.level().grouping().membership(scope.bindAll(written));
     }
-    List<Term> arguments = new RowBinder(scope).arguments(name, written);
+    List<Term> arguments = new RowBinder(scope).arguments(name, written, false);
     return new CatalogCallBinder(scope)
         .bind(name, arguments)
         .orElseGet(() -> builtin(name, arguments));
@@ -87,6 +93,15 @@ final class CallBinder {
     }
     if (arguments.size() == 1 && CAST_FUNCTIONS.contains(name)) {
       return typing.cast(arguments.getFirst(), TypeName.of(name).resolve(), CastContext.EXPLICIT);
+    }
+    if (arguments.size() == 2 && name.equals("pg_input_is_valid")) {
+      String type = typing.constantText(arguments.get(1), "a type name");
+      return type == null
+          ? Terms.nullOf(SqlType.BOOLEAN)
+          : typing.call(
+              "reads_as",
+              arguments.get(0),
+              Terms.nullOf(StatementParser.parseType(type).resolve()));
     }
     if (arguments.size() == 2 && name.equals("nullif")) {
       return new PredicateBinder(scope).nullIf(arguments.get(0), arguments.get(1));
@@ -118,14 +133,19 @@ final class CallBinder {
     return scope.level().generators(scope.clause());
   }
 
-  /** Of the built-ins, only {@code make_interval} has parameters with names. */
+  /**
+   * The arguments in their order. Only {@code make_interval} may leave out some that have names.
+   */
   static List<Expression> positional(Call call) {
     if (call.named().isEmpty()) {
       return call.arguments();
     }
-    int given = Math.min(call.arguments().size(), INTERVAL_PARTS.size());
-    List<String> remaining = INTERVAL_PARTS.subList(given, INTERVAL_PARTS.size());
-    if (!call.name().equals("make_interval") || !remaining.containsAll(call.named().keySet())) {
+    List<String> remaining =
+        PARAMETER_NAMES.getOrDefault(call.name(), List.of()).stream()
+            .skip(call.arguments().size())
+            .toList();
+    if (!remaining.containsAll(call.named().keySet())
+        || (remaining.size() > call.named().size() && !call.name().equals("make_interval"))) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
           "function %s with arguments named %s does not exist"

@@ -8,7 +8,10 @@ import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Category;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryBody;
+import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Explicit casts. We have no type such as regclass: its value is an oid, which turns into its name
@@ -38,22 +41,64 @@ final class CastBinder {
               .toList();
       return new Term.Special(Expr.Form.ARRAY, elements, type);
     }
+    RowBinder rows = new RowBinder(scope);
+    if (Category.of(type) == Category.STRING && rows.isRow(cast.operand())) {
+      return explicit(rows.text(cast.operand()), type);
+    }
     Term operand = scope.bind(cast.operand());
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }
 
-  /**
-   * The term, or if it is a cast to a type such as regclass or a to_regclass, the object's name.
-   */
+  /** The term, or the object's name if PostgreSQL would give it a type such as regclass. */
   Term printed(Expression written, Term term) {
+    Optional<String> type =
+        term.type().oid() == Kind.OID.oid() || term.type().oid() == Kind.OID.arrayOid()
+            ? objectType(written)
+            : Optional.empty();
+    if (type.isPresent() && term.type().kind() == Kind.ARRAY) {
+      throw SqlException.unsupported("printing an array of " + type.get());
+    }
+    return type.map(name -> convert(name, "out", term)).orElse(term);
+  }
+
+  /** The type of the cast or the to_regclass that an expression takes its value from. */
+  private static Optional<String> objectType(Expression written) {
     return switch (written) {
-      case Expression.Cast cast when cast.type().isObjectName() ->
-          convert(cast.type().name(), "out", term);
-      case Expression.Call call when call.function().name().startsWith("to_reg") ->
-          convert(call.function().name().substring("to_".length()), "out", term);
-      default -> term;
+      case Expression.Cast cast when cast.type().isObjectName() -> Optional.of(cast.type().name());
+      case Expression.Call call when call.name().startsWith("to_reg") ->
+          Optional.of(call.name().substring("to_".length()));
+      default ->
+          sources(written).stream()
+              .map(CastBinder::objectType)
+              .flatMap(Optional::stream)
+              .findFirst();
     };
+  }
+
+  private static List<Expression> sources(Expression written) {
+    return switch (written) {
+      case Expression.Call call
+          when call.name()
+              .matches(
+                  "coalesce|nullif|greatest|least|array_agg|any_value|unnest|lag|lead|\\w+_value") ->
+          call.arguments();
+      case Expression.Case choice ->
+          Terms.concat(
+              choice.branches().stream().map(Expression.When::result).toList(),
+              List.of(choice.otherwise()));
+      case Expression.ArrayOf array -> array.elements();
+      case Expression.Subscript subscript -> List.of(subscript.array());
+      case Expression.ScalarQuery scalar -> selected(scalar.query());
+      case Expression.ArrayQuery array -> selected(array.query());
+      default -> List.of();
+    };
+  }
+
+  private static List<Expression> selected(QueryExpression query) {
+    return query.body() instanceof QueryBody.Select select
+        ? select.items().stream().map(QueryBody.SelectItem::value).toList()
+        : List.of();
   }
 
   private Term convert(String type, String direction, Term operand) {

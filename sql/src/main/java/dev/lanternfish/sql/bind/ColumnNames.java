@@ -20,6 +20,7 @@ final class ColumnNames {
       case Expression.ColumnName column -> Optional.of(column.parts().getLast());
       case Expression.FieldOf field -> Optional.of(field.name());
       case Expression.Call call -> Optional.of(call.name());
+      case Expression.Row _ -> Optional.of("row");
       case Expression.Exists _ -> Optional.of("exists");
       case Expression.ArrayOf _, Expression.ArrayQuery _ -> Optional.of("array");
       case Expression.ScalarQuery scalar -> Optional.of(firstColumn(scalar.query()));
@@ -37,7 +38,12 @@ final class ColumnNames {
       case Expression.Cast(_, TypeName type) when type.isObjectName() -> Optional.of(type.name());
       case Expression.Cast(_, TypeName type) ->
           Optional.of(
-              new TypeName(type.name(), type.modifiers(), false).resolve().kind().catalogName());
+              type.name().startsWith("_")
+                  ? type.name()
+                  : new TypeName(type.name(), type.modifiers(), false)
+                      .resolve()
+                      .kind()
+                      .catalogName());
       case Expression.Case _ -> Optional.of("case");
       case Expression.Collate collate -> fallback(collate.operand());
       case Expression.Subscript subscript -> fallback(subscript.array());

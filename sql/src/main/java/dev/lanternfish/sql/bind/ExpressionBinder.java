@@ -3,7 +3,6 @@ package dev.lanternfish.sql.bind;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
@@ -11,7 +10,6 @@ import dev.lanternfish.expr.Category;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryExpression;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -45,6 +43,8 @@ final class ExpressionBinder {
       case Expression.Prefix prefix -> typing.call(prefix.operator(), bind(prefix.operand()));
       case Expression.Infix infix when infix.left() instanceof Expression.Row ->
           predicates.rowComparison(infix);
+      case Expression.Infix infix when infix.operator().equals("||") ->
+          typing.call("||", printable(infix.left()), printable(infix.right()));
       case Expression.Infix infix ->
           typing.call(infix.operator(), bind(infix.left()), bind(infix.right()));
       case Expression.And and -> Terms.and(conditions(and.operands(), "AND"));
@@ -62,23 +62,33 @@ final class ExpressionBinder {
       case Expression.ArrayQuery array -> subquery(Term.Subquery.Kind.ARRAY, array.query());
       case Expression.ArrayOf array -> array(array);
       case Expression.Case choice ->
-          scope.level().generators(scope.clause()).forbidIn("CASE", () -> choice(choice));
+          scope
+              .level()
+              .generators(scope.clause())
+              .forbidIn("CASE", () -> CaseBinder.bind(choice, scope));
       case Expression.Cast cast -> new CastBinder(scope).bind(cast);
       case Expression.Collate collate -> collate(collate);
       case Expression.Subscript subscript -> subscript(subscript);
       case Expression.ArraySlice slice ->
           typing.call(
               "array_slice",
-              subscripted(bind(slice.array())),
+              subscripted(slice.array(), bind(slice.array())),
               slice.low() == null ? Terms.integer(1) : index(slice.low()),
               slice.high() == null ? Terms.integer(Integer.MAX_VALUE) : index(slice.high()));
       case Expression.Call call -> new CallBinder(scope).bind(call);
       case Expression.FieldOf access -> new RowBinder(scope).field(access);
-      case Expression.Row _, Expression.Star _ ->
-          throw SqlException.unsupported("a row as a value");
+      case Expression.Row _, Expression.Star _ -> throw RowBinder.refusal();
       case Expression.Default _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
     };
+  }
+
+  /** An operand that may be turned into text. */
+  Term printable(Expression expression) {
+    Term term = bind(expression);
+    return term.type().kind() == Kind.ARRAY
+        ? term
+        : new CastBinder(scope).printed(expression, term);
   }
 
   private List<Term> conditions(List<Expression> operands, String construct) {
@@ -116,12 +126,8 @@ final class ExpressionBinder {
       throw new SqlException(
           SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
     }
-    List<Term> written = scope.bindAll(array.elements());
-    List<Term> elements = typing.unify("ARRAY", written);
-    return new Term.Special(
-        Expr.Form.ARRAY,
-        elements,
-        Padding.keep(SqlType.arrayOf(element(elements.getFirst()).type()), written));
+    List<Term> elements = typing.unify("ARRAY", scope.bindAll(array.elements()));
+    return Terms.array(elements.stream().map(ExpressionBinder::element).toList());
   }
 
   static Term element(Term term) {
@@ -129,28 +135,6 @@ final class ExpressionBinder {
       throw SqlException.unsupported("an array of more than one dimension");
     }
     return term;
-  }
-
-  private Term choice(Expression.Case choice) {
-    Term operand = choice.operand() == null ? null : typing.typed(bind(choice.operand()));
-    List<Term> conditions = new ArrayList<>();
-    List<Term> results = new ArrayList<>();
-    for (Expression.When branch : choice.branches()) {
-      Term condition = bind(branch.condition());
-      conditions.add(
-          operand == null
-              ? typing.condition(condition, "CASE/WHEN")
-              : typing.call("=", scope.findings().repeated(operand), condition));
-      results.add(bind(branch.result()));
-    }
-    // PostgreSQL weighs the ELSE first when it chooses the type.
-    results.addFirst(bind(choice.otherwise()));
-    List<Term> unified = typing.unify("CASE", results);
-    List<Term> branches = new ArrayList<>();
-    for (int i = 0; i < conditions.size(); i++) {
-      branches.addAll(List.of(conditions.get(i), unified.get(i + 1)));
-    }
-    return Terms.choose(branches, unified.getFirst());
   }
 
   private Term collate(Expression.Collate collate) {
@@ -173,14 +157,15 @@ final class ExpressionBinder {
         ? typing.call(
             "#>",
             base,
-            new Term.Special(
-                Expr.Form.ARRAY,
-                List.of(typing.cast(bind(subscript.index()), SqlType.TEXT, CastContext.EXPLICIT)),
-                SqlType.arrayOf(SqlType.TEXT)))
-        : typing.call("array_get", subscripted(base), index(subscript.index()));
+            Terms.array(
+                List.of(typing.cast(bind(subscript.index()), SqlType.TEXT, CastContext.EXPLICIT))))
+        : typing.call("array_get", subscripted(subscript.array(), base), index(subscript.index()));
   }
 
-  private static Term subscripted(Term base) {
+  private static Term subscripted(Expression written, Term base) {
+    if (written instanceof Expression.Subscript || written instanceof Expression.ArraySlice) {
+      throw SqlException.unsupported("a second subscript on an array");
+    }
     if (base.type().kind() != Kind.ARRAY) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,

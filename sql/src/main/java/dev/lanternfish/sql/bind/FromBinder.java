@@ -37,6 +37,8 @@ final class FromBinder {
     return switch (item) {
       case FromItem.TableName table -> TableBinder.bind(table, outer);
       case FromItem.FunctionTable functions -> new FunctionTableBinder(lateral).bind(functions);
+      case FromItem.Sample sample -> TableBinder.sample(sample, outer);
+      case FromItem.RecordTable records -> new FunctionTableBinder(lateral).bind(records);
       case FromItem.Derived derived -> {
         Output output =
             QueryBinder.typed(derived.query(), derived.lateral() ? lateral : outer).computed();
@@ -59,7 +61,7 @@ final class FromBinder {
     Source left = bind(join.left(), lateral);
     Scope besideLeft = outer.inner(lateral.source().with(left, left.rel()), Clause.FROM);
     Source right = bind(join.right(), besideLeft);
-    if (besideLeft.level().isReferenced()
+    if (besideLeft.level().localReferences() > 0
         && (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
@@ -68,8 +70,8 @@ final class FromBinder {
     boolean full = join.kind() == JoinKind.FULL;
     return combine(
         join,
-        full || join.kind() == JoinKind.RIGHT ? left.as(Source.RowKind.OPTIONAL_FIELDS) : left,
-        full || join.kind() == JoinKind.LEFT ? right.as(Source.RowKind.OPTIONAL_FIELDS) : right);
+        full || join.kind() == JoinKind.RIGHT ? left.asOptional() : left,
+        full || join.kind() == JoinKind.LEFT ? right.asOptional() : right);
   }
 
   private Source combine(FromItem.Joined join, Source left, Source right) {

@@ -3,7 +3,11 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Rel;
@@ -52,8 +56,52 @@ final class FunctionTableBinder {
     }
     Source source = Source.of(output, new QualifiedName(null, name), table.alias());
     return output.fields().size() == 1 && !READERS.contains(first.name())
-        ? source.as(Source.RowKind.SCALAR)
+        ? source.asScalar()
         : source;
+  }
+
+  /** json_to_record and its kin, which read each column from the member of its name. */
+  Source bind(FromItem.RecordTable table) {
+    scope.findings().countSource();
+    Call call = table.call();
+    CallBinder.checkPlain(call);
+    Target.checkDistinct(table.columns().stream().map(Column::name).toList());
+    SqlType json = call.name().startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON;
+    List<Term> arguments = scope.bindAll(CallBinder.positional(call));
+    if (arguments.size() != 1 || !Casts.isImplicit(arguments.getFirst().type(), json)) {
+      throw CallBinder.undefined(call.name(), arguments);
+    }
+    Term object = typing.argument(arguments.getFirst(), json);
+    Rel rel = Rel.ONE_ROW;
+    if (call.name().endsWith("set")) {
+      Rel.Generator elements = typing.generator(json + "_array_elements", List.of(object));
+      rel = new Rel.Generate(rel, List.of(elements), null, false);
+      object = elements.variables().getFirst();
+    }
+    List<Field> fields = new ArrayList<>();
+    for (Column column : table.columns()) {
+      fields.add(new Field(column.name(), member(scope.findings().repeated(object), column)));
+    }
+    return Source.of(
+        new Output(rel, fields).computed(), new QualifiedName(null, table.name()), null);
+  }
+
+  private Term member(Term object, Column column) {
+    SqlType type = column.type();
+    boolean array = type.kind() == Kind.ARRAY;
+    SqlType element = array ? type.elementType() : type;
+    boolean json = element.kind() == Kind.JSON || element.kind() == Kind.JSONB;
+    if (array && json) {
+      throw SqlException.unsupported("a column of type " + type + " in a column definition list");
+    }
+    Term text =
+        typing.call(
+            "record_field",
+            object,
+            Terms.text(column.name()),
+            Terms.text(array ? "array" : json ? "json" : "text"));
+    return typing.cast(
+        typing.cast(text, type.unbounded(), CastContext.EXPLICIT), type, CastContext.ASSIGNMENT);
   }
 
   static boolean returnsSet(Call call) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, grouping sets and aggregates of one SELECT. */
@@ -48,10 +49,14 @@ final class Grouping {
     return keys.indexOf(term);
   }
 
-  /** The variable that holds the result. Equal calls share one. */
+  /** The variable that holds the result. Equal calls share one, unless they are volatile. */
   Variable add(Rel.AggregateValue call) {
+    boolean isVolatile =
+        Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter()))
+            .anyMatch(Typing::isVolatile);
     for (Rel.AggregateValue known : aggregates) {
-      if (known.function().equals(call.function())
+      if (!isVolatile
+          && known.function().equals(call.function())
           && known.arguments().equals(call.arguments())
           && known.distinct() == call.distinct()
           && Objects.equals(known.filter(), call.filter())
@@ -147,6 +152,7 @@ final class Grouping {
       Terms.inputs(field.value()).forEach(input -> names.put(input, field.name()));
     }
     for (Source.Table table : source.tables()) {
+      names.put(table.present(), table.name().name() + ".*");
       table
           .fields()
           .forEach(field -> names.put(field.value(), table.name().name() + "." + field.name()));

@@ -45,8 +45,8 @@ final class Level {
     }
   }
 
-  boolean isReferenced() {
-    return localReferences > 0;
+  int localReferences() {
+    return localReferences;
   }
 
   /** Binds an aggregate's input. One that reads only outer columns belongs to an outer query. */

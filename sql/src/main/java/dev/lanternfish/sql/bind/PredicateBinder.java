@@ -37,10 +37,11 @@ final class PredicateBinder {
 
   Term nullTest(Expression.NullTest test) {
     return Terms.and(
-        row(test.operand()).stream()
-            .map(field -> field instanceof Term.Literal ? typing.typed(field) : field)
-            .map(field -> test.negated() ? Terms.not(Terms.isNull(field)) : Terms.isNull(field))
-            .toList());
+        new RowBinder(scope)
+            .fields(test.operand()).stream()
+                .map(field -> field instanceof Term.Literal ? typing.typed(field) : field)
+                .map(field -> test.negated() ? Terms.not(Terms.isNull(field)) : Terms.isNull(field))
+                .toList());
   }
 
   Term booleanTest(Expression.BooleanTest test) {

@@ -58,6 +58,7 @@ final class Recursion {
     Findings findings = scope.findings();
     int volatileBefore = findings.volatileCalls();
     int sourcesBefore = findings.sources();
+    int readsBefore = scope.columnReads();
     Output first = round(0);
     int choicesBefore = findings.arbitraryChoices();
     Output second = stepFrom(first);
@@ -70,8 +71,16 @@ final class Recursion {
       throw SqlException.unsupported(
           "a recursive query with a volatile function, or with UNION and a window or LIMIT");
     }
-    // Inside an expression, the planner copies every round again to remove the correlation.
-    int rounds = scope.outer() != null ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
+    Optional<Output> iterated =
+        kind == Rel.SetKind.UNION_ALL
+            ? RowByRow.of(first, fitted(second, first))
+            : Optional.empty();
+    if (iterated.isPresent()) {
+      return iterated.map(this::inRoundOrder);
+    }
+    // The planner copies every round again to remove a correlation.
+    int rounds =
+        scope.columnReads() > readsBefore ? 1 : roundsFor((findings.sources() - sourcesBefore) / 2);
     List<Output> parts =
         new ArrayList<>(List.of(numbered(first, 0), numbered(fitted(second, first), 1)));
     IntStream.rangeClosed(2, rounds).forEach(number -> parts.add(numbered(round(number), number)));

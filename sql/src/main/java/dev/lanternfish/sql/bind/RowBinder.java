@@ -6,26 +6,36 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Call;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** There is no row type. These are the uses of one that reduce to its fields. */
 final class RowBinder {
   /** The JDBC driver's key queries use this. Its row of (x, n) is represented by its x. */
   static final String EXPAND_ARRAY = "_pg_expandarray";
 
-  private static final Set<String> TO_JSON = Set.of("to_json", "to_jsonb", "json_agg", "jsonb_agg");
+  /** The functions that take a value of any type, and print it. */
+  private static final Pattern PRINTING =
+      Pattern.compile(
+          "to_jsonb?|jsonb?_(agg|object_agg|build_object|build_array)|concat(_ws)?|format|quote_(literal|nullable)");
 
   /** Kinds whose equal values may print differently, as 1.0 and 1.00 do. */
   private static final Set<Kind> MANY_SPELLINGS =
       EnumSet.of(
-          Kind.NUMERIC, Kind.REAL, Kind.DOUBLE, Kind.INTERVAL, Kind.JSON, Kind.JSONB, Kind.ARRAY);
+          Kind.NUMERIC,
+          Kind.REAL,
+          Kind.DOUBLE,
+          Kind.INTERVAL,
+          Kind.JSON,
+          Kind.JSONB,
+          Kind.CHAR,
+          Kind.ARRAY);
 
   private final Scope scope;
   private final Typing typing;
@@ -35,21 +45,48 @@ final class RowBinder {
     this.typing = scope.typing();
   }
 
-  /**
-   * A function's arguments. Those that make JSON take a table's whole row, and count takes a row of
-   * values.
-   */
-  List<Term> arguments(String function, List<Expression> written) {
-    if (function.equals("count")
-        && written.size() == 1
-        && written.getFirst() instanceof Expression.Row row) {
-      return List.of(identity(scope.bindAll(row.fields())));
+  /** A function's arguments. A row may be counted, or be given to a function that prints it. */
+  List<Term> arguments(String function, List<Expression> written, boolean distinct) {
+    if (function.equals("count") && written.size() == 1 && isRow(written.getFirst())) {
+      WholeRow row = row(written.getFirst());
+      return List.of(row.ifPresent(distinct ? identity(row.values()) : Terms.TRUE));
     }
-    Optional<List<Field>> row =
-        TO_JSON.contains(function) && written.size() == 1
-            ? scope.wholeRow(written.getFirst())
-            : Optional.empty();
-    return row.map(fields -> List.of(json(fields))).orElseGet(() -> scope.bindAll(written));
+    if (!PRINTING.matcher(function).matches()) {
+      return scope.bindAll(written);
+    }
+    return written.stream()
+        .map(
+            argument ->
+                !isRow(argument)
+                    ? new ExpressionBinder(scope).printable(argument)
+                    : function.contains("json") ? json(row(argument)) : text(argument))
+        .toList();
+  }
+
+  boolean isRow(Expression expression) {
+    return expression instanceof Expression.Row || scope.hasWholeRow(expression);
+  }
+
+  private WholeRow row(Expression written) {
+    if (!(written instanceof Expression.Row(List<Expression> values))) {
+      return scope.wholeRow(written);
+    }
+    return new WholeRow(
+        IntStream.range(0, values.size())
+            .mapToObj(i -> new Field("f" + (i + 1), scope.bind(values.get(i))))
+            .toList(),
+        Terms.TRUE);
+  }
+
+  /** A row's fields, or a single value as a row of one. */
+  List<Term> fields(Expression written) {
+    return isRow(written) ? row(written).values() : List.of(scope.bind(written));
+  }
+
+  /** A row as a cast to text spells it. */
+  Term text(Expression written) {
+    WholeRow row = row(written);
+    return row.ifPresent(typing.call("row_text", row.values().toArray(Term[]::new)));
   }
 
   /** A text that is never NULL, and equal for two rows exactly if the rows are not distinct. */
@@ -65,20 +102,23 @@ final class RowBinder {
         CastContext.EXPLICIT);
   }
 
-  private Term json(List<Field> fields) {
+  private Term json(WholeRow row) {
     List<Term> parts = new ArrayList<>(List.of(Terms.text("{")));
-    for (Field field : fields) {
+    for (Field field : row.fields()) {
       parts.add(Terms.text(parts.size() > 1 ? "," : ""));
       parts.addAll(
           List.of(jsonText(Terms.text(field.name())), Terms.text(":"), jsonText(field.value())));
     }
     parts.add(Terms.text("}"));
-    return typing.cast(
-        typing.call("concat", parts.toArray(Term[]::new)), SqlType.JSON, CastContext.EXPLICIT);
+    return row.ifPresent(
+        typing.cast(
+            typing.call("concat", parts.toArray(Term[]::new)), SqlType.JSON, CastContext.EXPLICIT));
   }
 
   private Term jsonText(Term value) {
-    Term text = typing.cast(typing.call("to_json", value), SqlType.TEXT, CastContext.EXPLICIT);
+    Term text =
+        typing.cast(
+            typing.call("to_json", typing.typed(value)), SqlType.TEXT, CastContext.EXPLICIT);
     return Terms.coalesce(List.of(text, Terms.text("null")));
   }
 
@@ -89,15 +129,33 @@ final class RowBinder {
         && access.name().matches("[xn]")) {
       return expandArray(call, access.name());
     }
-    if (access.operand() instanceof Call call && FunctionTableBinder.returnsSet(call)) {
-      List<Variable> columns =
-          new CallBinder(scope).generate(call.name(), scope.bindAll(call.arguments()));
-      return named(Output.of(Rel.ONE_ROW, columns).fields(), access.name());
+    boolean expanded =
+        access.name().equals("x")
+            && scope.findings().expandsArrays()
+            && !returnsSet(access.operand());
+    return expanded
+        ? scope.bind(access.operand())
+        : Source.find(allFields(access.operand()), access.name())
+            .orElseThrow(RowBinder::refusal)
+            .value();
+  }
+
+  /** {@code (operand).*}. */
+  List<Field> allFields(Expression operand) {
+    if (operand instanceof Call call && returnsSet(call)) {
+      return Output.of(
+              Rel.ONE_ROW,
+              new CallBinder(scope).generate(call.name(), scope.bindAll(call.arguments())))
+          .fields();
     }
-    if (access.name().equals("x") && scope.findings().expandsArrays()) {
-      return scope.bind(access.operand());
+    if (!isRow(operand)) {
+      throw refusal();
     }
-    return named(scope.wholeRow(access.operand()).orElse(List.of()), access.name());
+    return row(operand).fields();
+  }
+
+  private static boolean returnsSet(Expression operand) {
+    return operand instanceof Call call && FunctionTableBinder.returnsSet(call);
   }
 
   Term expandArray(Call call, String field) {
@@ -111,9 +169,7 @@ final class RowBinder {
             : Call.of("unnest", array));
   }
 
-  private static Term named(List<Field> fields, String name) {
-    return Source.find(fields, name)
-        .orElseThrow(() -> SqlException.unsupported("a row as a value"))
-        .value();
+  static SqlException refusal() {
+    return SqlException.unsupported("a row as a value");
   }
 }

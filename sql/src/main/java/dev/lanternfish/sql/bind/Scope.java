@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ record Scope(
     return outer != null && outer.outer != null;
   }
 
+  /** How often the columns that are visible here have been read so far. */
+  int columnReads() {
+    return level.localReferences() + (outer == null ? 0 : outer.columnReads());
+  }
+
   Typing typing() {
     return environment.typing();
   }
@@ -77,29 +83,38 @@ record Scope(
       return read(Source.find(owner.get().source.fields(), name).orElseThrow(), owner.get());
     }
     Source.Table table = table(parts).orElseThrow(() -> undefinedColumn('"' + name + '"'));
-    if (table.rowKind() != Source.RowKind.SCALAR) {
+    if (!table.scalar()) {
       throw SqlException.unsupported("the whole row of \"" + name + "\" as a value");
     }
     return star(parts).getFirst().value();
   }
 
-  /** The fields, if the expression is {@code table} or {@code table.*} and they are its value. */
-  Optional<List<Field>> wholeRow(Expression expression) {
-    List<String> name =
-        switch (expression) {
-          case Expression.Star star -> star.qualifier();
-          case Expression.ColumnName(List<String> parts)
-              when parts.size() == 1
-                  && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent())
-                      .isEmpty() ->
-              parts;
-          default -> List.of();
-        };
-    return name.isEmpty()
-        ? Optional.empty()
-        : table(name)
-            .filter(table -> table.rowKind() == Source.RowKind.FIELDS)
-            .map(_ -> star(name));
+  /**
+   * Whether the expression is {@code table} or {@code table.*}, and its value is that table's row.
+   */
+  boolean hasWholeRow(Expression expression) {
+    List<String> name = tableName(expression);
+    return !name.isEmpty() && table(name).filter(table -> !table.scalar()).isPresent();
+  }
+
+  WholeRow wholeRow(Expression expression) {
+    List<String> name = tableName(expression);
+    Term present = table(name).orElseThrow().present();
+    return new WholeRow(
+        star(name),
+        present instanceof Variable ? read(new Field("present", present), owner(name)) : present);
+  }
+
+  private List<String> tableName(Expression expression) {
+    return switch (expression) {
+      case Expression.Star star -> star.qualifier();
+      case Expression.ColumnName(List<String> parts)
+          when parts.size() == 1
+              && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent())
+                  .isEmpty() ->
+          parts;
+      default -> List.of();
+    };
   }
 
   /** The columns that {@code *} or {@code table.*} stands for. */

@@ -35,6 +35,11 @@ final class SelectList {
     for (QueryBody.SelectItem item : items) {
       if (item.value() instanceof Expression.Star star) {
         scope.star(star.qualifier()).forEach(field -> list.add(field.name(), null, field.value()));
+      } else if (item.value() instanceof Expression.FieldOf(Expression row, String name)
+          && name.equals("*")) {
+        new RowBinder(scope)
+            .allFields(row)
+            .forEach(field -> list.add(field.name(), null, field.value()));
       } else {
         list.add(
             item.alias() == null ? ColumnNames.of(item.value()) : item.alias(), item.value(), null);

@@ -2,7 +2,10 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
@@ -18,17 +21,12 @@ import org.jspecify.annotations.Nullable;
 record Source(Rel rel, List<Field> fields, List<Table> tables) {
   static final Source NONE = new Source(Rel.ONE_ROW, List.of(), List.of());
 
-  /** What a table's name means as a value. */
-  enum RowKind {
-    FIELDS,
-    /** The one column of a function. */
-    SCALAR,
-    /** Its fields, or on the outer side of a join perhaps no row at all. */
-    OPTIONAL_FIELDS
-  }
-
-  /** Its name has a schema only if it is a stored relation without an alias. */
-  record Table(QualifiedName name, List<Field> fields, RowKind rowKind) {
+  /**
+   * @param name has a schema only for a stored relation without an alias
+   * @param scalar whether the name, as a value, is the one column of a function and not a row
+   * @param present as in {@link WholeRow}
+   */
+  record Table(QualifiedName name, List<Field> fields, boolean scalar, Term present) {
     boolean isNamed(List<String> qualifier) {
       return name.name().equals(qualifier.getLast())
           && (qualifier.size() == 1 || qualifier.get(qualifier.size() - 2).equals(name.schema()));
@@ -41,19 +39,31 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
             ? output.fields()
             : output.renamed(alias.name(), alias.columnNames()).fields();
     QualifiedName visible = alias == null ? name : new QualifiedName(null, alias.name());
-    return new Source(output.rel(), fields, List.of(new Table(visible, fields, RowKind.FIELDS)));
+    return new Source(output.rel(), fields, List.of(new Table(visible, fields, false, Terms.TRUE)));
   }
 
-  Source as(RowKind kind) {
+  Source asScalar() {
     return new Source(
         rel,
         fields,
         tables.stream()
+            .map(table -> new Table(table.name(), table.fields(), true, table.present()))
+            .toList());
+  }
+
+  /** As the side of an outer join that may have no row. */
+  Source asOptional() {
+    Assignment marker = Assignment.of("present", Terms.TRUE);
+    return new Source(
+        new Rel.Compute(rel, List.of(marker)),
+        fields,
+        tables.stream()
             .map(
                 table ->
-                    table.rowKind() == RowKind.SCALAR
+                    table.present() instanceof Variable
                         ? table
-                        : new Table(table.name(), table.fields(), kind))
+                        : new Table(
+                            table.name(), table.fields(), table.scalar(), marker.variable()))
             .toList());
   }
 

@@ -2,8 +2,11 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
@@ -37,6 +40,33 @@ final class TableBinder {
           case Relation.View view -> expand(view, environment);
         };
     return Source.of(output, relation.name(), table.alias());
+  }
+
+  /** Each row is drawn on its own, whichever method is named. */
+  static Source sample(FromItem.Sample sample, Scope scope) {
+    Typing typing = scope.typing();
+    Source table = bind(sample.table(), scope);
+    Term percent =
+        typing.required(
+            scope.inner(Source.NONE, Clause.FROM).bind(sample.percent()),
+            SqlType.DOUBLE,
+            "TABLESAMPLE");
+    if (!(typing.constant(percent, "a sample's size") instanceof Double size
+            && size >= 0
+            && size <= 100)
+        && !typing.isDescribing()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLESAMPLE_ARGUMENT, "sample percentage must be between 0 and 100");
+    }
+    // A condition that reads no column could be tested once for all rows, or after a join.
+    Assignment draw =
+        Assignment.of("draw", typing.call("*", typing.call("random"), Terms.integer(100)));
+    return new Source(
+        new Rel.Filter(
+            new Rel.Compute(table.rel(), List.of(draw)),
+            Terms.compare("<", draw.variable(), percent)),
+        table.fields(),
+        table.tables());
   }
 
   static Relation find(QualifiedName name, Environment environment) {

@@ -83,6 +83,11 @@ final class Terms {
     return new Term.Special(Expr.Form.COALESCE, operands, operands.getFirst().type());
   }
 
+  /** An array of terms of one type. */
+  static Term array(List<Term> elements) {
+    return new Term.Special(Expr.Form.ARRAY, elements, SqlType.arrayOf(elements.getFirst().type()));
+  }
+
   static Term exists(Rel rel) {
     return new Term.Subquery(Term.Subquery.Kind.ANY, rel, TRUE);
   }

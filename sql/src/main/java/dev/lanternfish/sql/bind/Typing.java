@@ -4,18 +4,19 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
+import dev.lanternfish.expr.library.Iteration;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ final class Typing {
 
   /** The terms, cast to their common type. */
   List<Term> unify(String construct, List<Term> terms) {
-    SqlType type = Padding.keep(Casts.commonType(construct, Terms.types(terms)), terms);
+    SqlType type = Casts.commonType(construct, Terms.types(terms));
     return terms.stream().map(term -> cast(term, type, CastContext.IMPLICIT)).toList();
   }
 
@@ -97,15 +98,12 @@ final class Typing {
     if (signature.isVolatile()) {
       findings.noteVolatileCall();
     }
-    return new Signature(
-        signature.name(),
-        signature.kind(),
-        signature.parameters(),
-        signature.columns().stream()
-            .map(column -> new Column(column.name(), Padding.keep(column.type(), arguments)))
-            .toList(),
-        signature.isVolatile(),
-        signature.strict());
+    return signature;
+  }
+
+  /** Whether the term calls a function such as {@code random()}. */
+  static boolean isVolatile(Term term) {
+    return Functions.isVolatile(toExpr(term));
   }
 
   Term call(String function, Term... arguments) {
@@ -117,6 +115,9 @@ final class Typing {
   }
 
   Rel.Generator generator(String function, List<Term> arguments) {
+    if (function.equals(Iteration.FUNCTION)) {
+      throw CallBinder.undefined(function, arguments);
+    }
     Signature signature = resolve(function, arguments);
     return new Rel.Generator(
         function,
@@ -180,19 +181,25 @@ final class Typing {
         : ConstantFolder.evaluate(expr, context);
   }
 
-  private static boolean isConstant(Term term) {
+  static boolean isConstant(Term term) {
     return term instanceof Term.Literal
         || ((term instanceof Term.Call || term instanceof Term.Special)
             && term.arguments().stream().allMatch(Typing::isConstant));
   }
 
   private static Expr toExpr(Term term) {
-    List<Expr> arguments = term.arguments().stream().map(Typing::toExpr).toList();
+    return toExpr(term, _ -> 0);
+  }
+
+  /** Whatever the evaluator does not know is a column, with the given number. */
+  static Expr toExpr(Term term, ToIntFunction<Term> column) {
+    List<Expr> arguments =
+        term.arguments().stream().map(argument -> toExpr(argument, column)).toList();
     return switch (term) {
       case Term.Call call -> new Expr.Call(call.function(), arguments, call.type());
       case Term.Special special -> new Expr.Special(special.form(), arguments, special.type());
       case Term.Literal literal -> new Expr.Constant(term.type(), literal.value());
-      default -> new Expr.ColumnRef(0, term.type());
+      default -> new Expr.ColumnRef(column.applyAsInt(term), term.type());
     };
   }
 }

@@ -109,10 +109,11 @@ final class WindowBinder {
   private static SqlType rangeType(SqlType type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER -> SqlType.BIGINT;
+      case BIGINT -> SqlType.NUMERIC;
       case REAL -> SqlType.DOUBLE;
       case DATE -> SqlType.TIMESTAMP;
       case TIME -> SqlType.INTERVAL;
-      case BIGINT, NUMERIC, DOUBLE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> type;
+      case NUMERIC, DOUBLE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> type;
       default -> throw SqlException.unsupported("RANGE with an offset for column type " + type);
     };
   }

@@ -47,6 +47,9 @@ final class CallParser {
           case "substring" -> substring();
           case "overlay" -> overlay();
           case "trim" -> trim();
+          case "normalize" -> normalize();
+          case "json_array", "json_arrayagg", "json_objectagg" ->
+              throw SqlException.unsupported("function " + first.text());
           default -> plain(name);
         };
     tokens.expect(")");
@@ -67,6 +70,9 @@ final class CallParser {
     do {
       argument(arguments, named);
     } while (tokens.accept(","));
+    if (name.name().equals("json_object") && (tokens.at(":") || tokens.at("value"))) {
+      throw SqlException.unsupported("json_object with keys and values");
+    }
     Aggregation aggregation = new Aggregation(distinct, expressions.optionalOrderBy(), false, null);
     return new Call(name, arguments, named, aggregation, null);
   }
@@ -151,6 +157,13 @@ final class CallParser {
     for (int i = 0; i < keywords.length && tokens.accept(keywords[i]); i++) {
       arguments.add(expressions.expression());
     }
+  }
+
+  private Call normalize() {
+    Expression text = expressions.expression();
+    return Call.of(
+        "normalize",
+        List.of(text, new Expression.UntypedLiteral(tokens.accept(",") ? tokens.label() : "NFC")));
   }
 
   private Call trim() {

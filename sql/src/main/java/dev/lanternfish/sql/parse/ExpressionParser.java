@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.parse.Token.Type;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.SortItem;
@@ -26,7 +27,8 @@ final class ExpressionParser {
     POWER,
     AT_TIME_ZONE,
     COLLATE,
-    SIGN
+    SIGN,
+    OVERLAPS
   }
 
   private static final Set<String> PATTERN_WORDS = Keywords.words("between in like ilike similar");
@@ -123,11 +125,12 @@ final class ExpressionParser {
     if (tokens.peek(token.is("not") ? 1 : 0).isIn(PATTERN_WORDS)) {
       return Precedence.PATTERN;
     }
-    tokens.refuse("overlaps");
+
     return switch (token.text()) {
       case "or" -> Precedence.OR;
       case "and" -> Precedence.AND;
       case "is", "isnull", "notnull" -> Precedence.IS;
+      case "overlaps" -> Precedence.OVERLAPS;
       case "collate" -> Precedence.COLLATE;
       case "at" -> tokens.at("at", "time", "zone") ? Precedence.AT_TIME_ZONE : Precedence.NONE;
       case "operator" -> tokens.at("operator", "(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
@@ -145,12 +148,25 @@ final class ExpressionParser {
         tokens.expect("at", "time", "zone");
         yield Expression.Call.of("timezone", List.of(tighterThan(precedence), left));
       }
+      case OVERLAPS -> overlaps(left);
       case COLLATE -> {
         tokens.expect("collate");
         yield new Expression.Collate(left, tokens.qualifiedName().name());
       }
       default -> infix(operator(), left, precedence);
     };
+  }
+
+  private Expression overlaps(Expression left) {
+    tokens.expect("overlaps");
+    List<Expression> ends = new ArrayList<>();
+    for (Expression period : List.of(left, tighterThan(Precedence.OVERLAPS))) {
+      if (!(period instanceof Expression.Row(List<Expression> fields)) || fields.size() != 2) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "each side of OVERLAPS must be a pair");
+      }
+      ends.addAll(fields);
+    }
+    return Expression.Call.of("overlaps", ends);
   }
 
   private List<Expression> chain(Expression first, String word, Precedence precedence) {
@@ -197,9 +213,26 @@ final class ExpressionParser {
     if (tokens.accept("unknown")) {
       return negate(negated, new Expression.BooleanTest(operand, null));
     }
-    tokens.refuseAny(Set.of("json", "document", "normalized"), "IS");
+    if (tokens.accept("json")) {
+      return negate(negated, isJson(operand));
+    }
+    if (tokens.at("normalized") || tokens.peek().isIn(Set.of("nfc", "nfd", "nfkc", "nfkd"))) {
+      Expression form =
+          new Expression.UntypedLiteral(tokens.at("normalized") ? "NFC" : tokens.label());
+      tokens.expect("normalized");
+      return negate(negated, Expression.Call.of("is_normalized", List.of(operand, form)));
+    }
+    tokens.refuseAny(Set.of("document"), "IS");
     tokens.expect("distinct", "from");
     return negate(negated, new Expression.IsDistinct(operand, tighterThan(Precedence.IS)));
+  }
+
+  private Expression isJson(Expression operand) {
+    String shape =
+        tokens.peek().isIn(Set.of("value", "scalar", "array", "object")) ? tokens.label() : "value";
+    tokens.refuse("with", "unique");
+    tokens.refuse("without", "unique");
+    return new Expression.Infix("is json", operand, new Expression.UntypedLiteral(shape));
   }
 
   private Expression pattern(Expression left, boolean negated) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
@@ -79,7 +80,10 @@ final class FromParser {
       return functions(tokens.parenthesizedList(calls::call));
     }
     if (calls.atCall()) {
-      return functions(List.of(calls.call()));
+      Expression.Call call = calls.call();
+      return call.name().matches("jsonb?_to_record(set)?")
+          ? records(call)
+          : functions(List.of(call));
     }
     if (lateral) {
       throw tokens.syntaxError();
@@ -90,9 +94,27 @@ final class FromParser {
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
     tokens.accept("only");
-    FromItem table = new FromItem.TableName(tokens.qualifiedName(), alias());
-    tokens.refuse("tablesample");
-    return table;
+    FromItem.TableName table = new FromItem.TableName(tokens.qualifiedName(), alias());
+    return tokens.accept("tablesample") ? sample(table) : table;
+  }
+
+  private FromItem sample(FromItem.TableName table) {
+    if (!tokens.acceptAny("bernoulli", "system")) {
+      throw SqlException.unsupported("a sampling method other than BERNOULLI and SYSTEM");
+    }
+    Expression percent = tokens.parenthesized(expressions::expression);
+    tokens.refuseAny(Set.of("repeatable"), "TABLESAMPLE ...");
+    return new FromItem.Sample(table, percent);
+  }
+
+  private FromItem records(Expression.Call call) {
+    tokens.accept("as");
+    String name = tokens.at("(") ? call.name() : tokens.name();
+    return new FromItem.RecordTable(
+        call,
+        name,
+        tokens.parenthesizedList(
+            () -> new Column(tokens.name(), TypeParser.type(tokens).resolve())));
   }
 
   private FromItem functions(List<Expression.Call> calls) {

@@ -3,9 +3,10 @@ package dev.lanternfish.sql.parse;
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SyntaxException;
+import dev.lanternfish.expr.value.Decimals;
+import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.parse.Token.Type;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -13,11 +14,13 @@ import java.util.regex.Pattern;
 
 /** Splits text into tokens by PostgreSQL's lexical rules. */
 final class Lexer {
-  private static final int MAX_NAME_BYTES = 63;
+
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String DIGITS = "\\d++(?:_\\d++)*+";
   private static final Pattern NUMBER =
-      Pattern.compile("(D(\\.(D)?+)?+|\\.D)([eE][+-]?D)?".replace("D", DIGITS));
+      Pattern.compile(
+          "0[xX](?:_?\\p{XDigit})++|0[oO](?:_?[0-7])++|0[bB](?:_?[01])++|"
+              + "(D(\\.(D)?+)?+|\\.D)([eE][+-]?D)?".replace("D", DIGITS));
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d++");
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$([\\p{L}_][\\p{L}\\d_]*+)?\\$");
 
@@ -59,7 +62,7 @@ final class Lexer {
       if (name.isEmpty()) {
         throw error("zero-length delimited identifier");
       }
-      return token(Type.QUOTED_NAME, truncate(name));
+      return token(Type.QUOTED_NAME, Texts.cutName(name));
     }
     if (startsWord(first)) {
       return wordOrPrefixedString();
@@ -71,13 +74,14 @@ final class Lexer {
       return dollarQuoted();
     }
     if (first == '$' ? consume(PARAMETER) : (isDigit(first) || first == '.') && consume(NUMBER)) {
-      if (matcher.group().equals("0") && "xXoObB".indexOf(peek()) >= 0) {
-        throw SqlException.unsupported("an integer literal in a base other than ten");
-      }
       if (startsWord(peek())) {
         throw error("trailing junk after numeric literal");
       }
-      return token(first == '$' ? Type.PARAMETER : Type.NUMBER, matcher.group().replace("_", ""));
+      String digits = matcher.group().replace("_", "");
+      boolean otherBase = digits.length() > 2 && "xXoObB".indexOf(digits.charAt(1)) >= 0;
+      return token(
+          first == '$' ? Type.PARAMETER : Type.NUMBER,
+          otherBase ? Decimals.parse(digits).toString() : digits);
     }
     position += sql.startsWith("::", start) || sql.startsWith(":=", start) ? 2 : 1;
     return token(Type.PUNCTUATION, sql.substring(start, position));
@@ -88,8 +92,11 @@ final class Lexer {
       position++;
     }
     String word = Ascii.toLowerCase(sql.substring(start, position));
-    if (peek() == '\'' && (word.equals("e") || word.equals("n"))) {
-      return token(Type.STRING, string(word.equals("e")));
+    if (peek() == '\'' && word.equals("e")) {
+      return token(Type.STRING, string(true));
+    }
+    if (peek() == '\'' && word.equals("n")) {
+      return token(Type.WORD, "bpchar");
     }
     if (peek() == '\'' && (word.equals("b") || word.equals("x"))) {
       throw SqlException.unsupported("a bit string");
@@ -97,13 +104,13 @@ final class Lexer {
     if (word.equals("u") && (sql.startsWith("&'", position) || sql.startsWith("&\"", position))) {
       throw SqlException.unsupported("U& quoting");
     }
-    return token(Type.WORD, truncate(word));
+    return token(Type.WORD, Texts.cutName(word));
   }
 
   private Token operator() {
     while (OPERATOR_CHARACTERS.indexOf(peek()) >= 0 && !atComment()) {
       position++;
-      StatementLimits.check(position - start, MAX_NAME_BYTES, "characters in an operator");
+      StatementLimits.check(position - start, Texts.MAX_NAME_BYTES, "characters in an operator");
     }
     // In "a=-1" the sign belongs to the operand, but "?-" is an operator of its own.
     if (sql.substring(start, position).chars().allMatch(c -> "+-*/<>=".indexOf(c) >= 0)) {
@@ -121,7 +128,7 @@ final class Lexer {
 
   private Token dollarQuoted() {
     String tag = sql.substring(start, position);
-    StatementLimits.check(tag.length(), MAX_NAME_BYTES, "characters in a dollar quote's tag");
+    StatementLimits.check(tag.length(), Texts.MAX_NAME_BYTES, "characters in a dollar quote's tag");
     int end = sql.indexOf(tag, position);
     if (end < 0) {
       throw error("unterminated dollar-quoted string");
@@ -206,14 +213,6 @@ final class Lexer {
 
   private Token token(Type type, String text) {
     return new Token(type, text, start, position);
-  }
-
-  private static String truncate(String name) {
-    String kept = name.substring(0, Math.min(name.length(), MAX_NAME_BYTES));
-    while (kept.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
-      kept = kept.substring(0, kept.offsetByCodePoints(kept.length(), -1));
-    }
-    return kept;
   }
 
   private static boolean startsWord(char c) {

@@ -133,7 +133,9 @@ final class QueryParser {
     if (tokens.peek(1).isIn(CHANGES)) {
       throw SqlException.unsupported("a statement that changes data inside WITH");
     }
-    return new With.Item(name, columns, parenthesizedQuery());
+    With.Item item = new With.Item(name, columns, parenthesizedQuery());
+    tokens.refuseAny(Set.of("search", "cycle"), "WITH ...");
+    return item;
   }
 
   private QueryBody intersection() {

@@ -9,6 +9,7 @@ import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.TypeName;
 import dev.lanternfish.sql.syntax.With;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,12 @@ public final class StatementParser {
   public static Expression parseExpression(String sql) {
     StatementParser parser = new StatementParser(sql);
     return parser.toEnd(parser.queries.expressions().expression());
+  }
+
+  /** The whole text as the name of a type. */
+  public static TypeName parseType(String sql) {
+    StatementParser parser = new StatementParser(sql);
+    return parser.toEnd(TypeParser.type(parser.tokens));
   }
 
   private <T> T toEnd(T parsed) {

@@ -144,10 +144,13 @@ final class Tokens {
     return next().text();
   }
 
-  /** A cluster has one database, so its name before the schema is dropped. */
+  /** A cluster has one database, whose name may stand before the schema. */
   QualifiedName qualifiedName() {
     QualifiedName name = new QualifiedName(null, name());
     for (int dots = 0; dots < 2 && accept("."); dots++) {
+      if (dots > 0 && !QualifiedName.DATABASE.equals(name.schema())) {
+        throw SqlException.unsupported("a reference to another database");
+      }
       name = new QualifiedName(name.name(), label());
     }
     return name;

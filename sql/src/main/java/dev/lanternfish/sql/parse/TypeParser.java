@@ -40,9 +40,11 @@ final class TypeParser {
 
   private static TypeName elementType(Tokens tokens) {
     if (tokens.accept("pg_catalog", ".") || tokens.at(Token.Type.QUOTED_NAME)) {
-      // The quoted "char" is the one-byte type of the catalog tables, where we have text.
       String name = tokens.label();
-      return new TypeName(name.equals("char") ? "text" : name, modifiers(tokens), false);
+      // The quoted "char" is the one-byte type of the catalog tables.
+      return name.equals("char")
+          ? new TypeName("varchar", List.of(1), false)
+          : new TypeName(name, modifiers(tokens), false);
     }
     String name = tokens.name();
     if (tokens.at(name.equals("double") ? "precision" : "varying")) {

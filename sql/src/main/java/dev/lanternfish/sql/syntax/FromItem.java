@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.syntax;
 
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
@@ -17,6 +18,12 @@ public sealed interface FromItem {
   /** A function, or the functions of ROWS FROM. */
   record FunctionTable(List<Expression.Call> calls, boolean ordinality, @Nullable Alias alias)
       implements FromItem {}
+
+  /** A function whose columns the query defines, such as jsonb_to_recordset. */
+  record RecordTable(Expression.Call call, String name, List<Column> columns) implements FromItem {}
+
+  /** A table under TABLESAMPLE. */
+  record Sample(TableName table, Expression percent) implements FromItem {}
 
   /** A CROSS JOIN is an inner join on TRUE. */
   record Joined(Rel.JoinKind kind, FromItem left, FromItem right, Criteria criteria)

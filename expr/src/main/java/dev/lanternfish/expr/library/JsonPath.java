@@ -1,0 +1,238 @@
+package dev.lanternfish.expr.library;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.expr.function.Kernel;
+import dev.lanternfish.expr.function.Library;
+import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.expr.value.JsonText.Part;
+import dev.lanternfish.expr.value.JsonText.Shape;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The common part of the SQL/JSON path language, in lax mode: members, elements, and filters that
+ * compare.
+ */
+final class JsonPath {
+  private static final int MAX_LENGTH = 500;
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "\\G\\s*(\"(?:[^\"\\\\]|\\\\[\"\\\\/bfnrt])*+\"|-?(?:0|[1-9]\\d*)(?:\\.\\d+)?(?![\\w.])|[a-zA-Z_]\\w*|&&|\\|\\||[<>=!]=|<>|\\$(?![\\w\"])|[<>@.*\\[\\]()?!])");
+
+  /** The items that a part of a path gives for the whole value and the current item. */
+  private interface Items {
+    Stream<String> of(String root, String current);
+  }
+
+  /** NULL stands for unknown. */
+  private interface Condition {
+    @Nullable Boolean test(String root, String current);
+  }
+
+  private final Deque<String> tokens = new ArrayDeque<>();
+  private final Items path;
+
+  JsonPath(String text) {
+    String stripped = text.strip();
+    int end = 0;
+    for (Matcher token = TOKEN.matcher(stripped);
+        text.length() <= MAX_LENGTH && token.find();
+        end = token.end()) {
+      tokens.add(token.group(1));
+    }
+    accept("lax");
+    expect("$");
+    path = steps((root, _) -> Stream.of(root));
+    if (end < stripped.length() || !tokens.isEmpty()) {
+      throw refusal();
+    }
+  }
+
+  static void declare(Library library) {
+    library.addSet(
+        "jsonb_path_query(jsonb, text) jsonb", row -> new JsonPath(row.text(1)).items(row));
+    BiConsumer<String, Function<Stream<String>, @Nullable Object>> add =
+        (declaration, result) ->
+            library.addKernel(
+                declaration,
+                Kernel.withParsed(JsonPath::new, (row, path) -> result.apply(path.items(row))));
+    add.accept(
+        "jsonb_path_query_first(jsonb, text) jsonb", items -> items.findFirst().orElse(null));
+    add.accept(
+        "jsonb_path_query_array(jsonb, text) jsonb",
+        items -> items.collect(Collectors.joining(", ", "[", "]")));
+    add.accept("jsonb_path_exists(jsonb, text) bool", items -> items.findAny().isPresent());
+    library.alias("@?", "jsonb_path_exists");
+  }
+
+  private Stream<String> items(Row row) {
+    return path.of(row.text(0), row.text(0));
+  }
+
+  private Items steps(Items start) {
+    if (!accept(".")) {
+      return accept("[")
+          ? steps(then(start, subscript()))
+          : accept("?") ? steps(then(start, filter())) : start;
+    }
+    String key = next();
+    if (!key.matches("(?s)[*\"a-zA-Z_].*")) {
+      throw refusal();
+    }
+    String name = key.startsWith("\"") ? JsonText.unquote(key) : key;
+    return steps(
+        then(
+            start,
+            (_, item) ->
+                unwrapped(item)
+                    .filter(each -> JsonText.shape(each) == Shape.OBJECT)
+                    .flatMap(object -> JsonText.parts(object).stream())
+                    .filter(part -> key.equals("*") || part.key().equals(name))
+                    .map(Part::json)));
+  }
+
+  private static Items then(Items first, Items second) {
+    return (root, current) -> first.of(root, current).flatMap(item -> second.of(root, item));
+  }
+
+  private Items subscript() {
+    String index = next();
+    expect("]");
+    if (!index.matches("\\*|last|\\d{1,9}")) {
+      throw refusal();
+    }
+    return switch (index) {
+      case "*" -> (_, item) -> unwrapped(item);
+      case "last" -> (_, item) -> unwrapped(item).reduce((_, later) -> later).stream();
+      default -> (_, item) -> unwrapped(item).skip(Integer.parseInt(index)).limit(1);
+    };
+  }
+
+  private Items filter() {
+    Condition condition = parenthesized();
+    return (root, item) ->
+        unwrapped(item).filter(each -> Boolean.TRUE.equals(condition.test(root, each)));
+  }
+
+  private Condition parenthesized() {
+    expect("(");
+    Condition condition = joined("||");
+    expect(")");
+    return condition;
+  }
+
+  private Condition joined(String operator) {
+    boolean deciding = operator.equals("||");
+    Condition first = deciding ? joined("&&") : simple();
+    if (!accept(operator)) {
+      return first;
+    }
+    Condition rest = joined(operator);
+    return (root, current) ->
+        decide(Stream.of(first, rest).map(each -> each.test(root, current)), deciding);
+  }
+
+  private Condition simple() {
+    if (accept("!")) {
+      Condition negated = "exists".equals(tokens.peek()) ? simple() : parenthesized();
+      return (root, current) ->
+          negated.test(root, current) instanceof Boolean known ? !known : null;
+    }
+    if (accept("exists")) {
+      expect("(");
+      Items items = operand();
+      expect(")");
+      return (root, current) -> items.of(root, current).findAny().isPresent();
+    }
+    if ("(".equals(tokens.peek())) {
+      return parenthesized();
+    }
+    Items left = operand();
+    Comparison comparison =
+        Comparison.of(
+                switch (next()) {
+                  case "==" -> "=";
+                  case "!=" -> "<>";
+                  case String other -> other;
+                })
+            .orElseThrow(JsonPath::refusal);
+    Items right = operand();
+    return (root, current) ->
+        decide(
+            left.of(root, current)
+                .flatMap(JsonPath::unwrapped)
+                .flatMap(
+                    a ->
+                        right
+                            .of(root, current)
+                            .flatMap(JsonPath::unwrapped)
+                            .map(b -> compare(a, comparison, b))),
+            true);
+  }
+
+  private Items operand() {
+    String token = next();
+    if (token.equals("$") || token.equals("@")) {
+      return steps((root, current) -> Stream.of(token.equals("$") ? root : current));
+    }
+    if (!token.matches("(?s)true|false|null|[-\\d\"].*")) {
+      throw refusal();
+    }
+    return (_, _) -> Stream.of(token);
+  }
+
+  private static @Nullable Boolean decide(Stream<@Nullable Boolean> outcomes, boolean deciding) {
+    List<@Nullable Boolean> all = outcomes.toList();
+    return all.contains(deciding)
+        ? (Boolean) deciding
+        : all.contains(null) ? null : (Boolean) !deciding;
+  }
+
+  private static @Nullable Boolean compare(String left, Comparison comparison, String right) {
+    if (JsonText.shape(left) != JsonText.shape(right)
+        && (left.equals("null") || right.equals("null"))) {
+      return comparison == Comparison.NOT_EQUAL;
+    }
+    return JsonText.shape(left) != JsonText.shape(right) || JsonText.isContainer(left)
+        ? null
+        : (Boolean) comparison.holds(JsonText.compare(left, right));
+  }
+
+  /** An array's elements, or else the item itself. */
+  private static Stream<String> unwrapped(String item) {
+    return JsonText.shape(item) == Shape.ARRAY
+        ? JsonText.parts(item).stream().map(Part::json)
+        : Stream.of(item);
+  }
+
+  private boolean accept(String token) {
+    return token.equals(tokens.peek()) && tokens.remove(token);
+  }
+
+  private void expect(String token) {
+    if (!accept(token)) {
+      throw refusal();
+    }
+  }
+
+  private String next() {
+    if (tokens.isEmpty()) {
+      throw refusal();
+    }
+    return tokens.remove();
+  }
+
+  private static SqlException refusal() {
+    return SqlException.unsupported(
+        "a JSON path with more than members, single elements, wildcards and filters that compare");
+  }
+}
