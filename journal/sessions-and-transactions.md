@@ -44,9 +44,24 @@ Medians of three alternating runs of the same benchmark, as multiples of Postgre
 | fetch all columns | 1.17 | 1.60 |
 
 `COPY` out was bound by the session's one thread looking for characters to quote, so four pages are now formatted at a
-time. The fetch got worse between the two commits, with no change to its code in this module. The likely cause is that a
-statement with a fetch size counts as an idle cursor, whose exchanges are narrowed to 128 KB. A fetch of 1,000 rows or
-more with no model call is no longer paced. That gave 1.12, in a single run on a busy machine, so the cause is not proved.
+time. The fetch got worse between the two commits, with no change to its code in this module. A statement with a fetch
+size had begun to count as an idle cursor, whose exchanges are narrowed to 128 KB. A fetch of 1,000 rows or more with no
+model call is no longer paced.
+
+We then tried what else might help, on 432bb97 and four cores. Each figure is one run's wide fetch, as a multiple of
+PostgreSQL's time, and the rows of each group took turns:
+
+| | after the other tasks | first reads | after five warm-ups |
+|---|---|---|---|
+| paced, as before | 1.25, 1.33, 1.45 | | |
+| not paced (kept) | 1.03, 0.94, 1.03 | 1.21, 1.14, 1.11 | 0.97, 0.97, 0.94 |
+| writes of 256 KB, not 64 | | 1.08, 1.14, 1.12 | |
+| writes of 16 KB | | 1.18, 1.23, 1.16 | |
+| a thread that reads 20 pages ahead of the cursor | | 1.10, 0.96, 1.11 | 0.86, 0.93, 0.86 |
+
+Pacing was the cause. We had expected the row encoder to be next, but its profile is flat, and the coordinator is busy
+for about a third of a fetch: it waits while the client works through each batch. Reading ahead fills some of that wait.
+It gains a tenth for some 7 MB that every idle cursor would hold, outside the memory accounts, so it stayed a sketch.
 
 ## The catalogs
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -61,6 +62,11 @@ public final class ClientsBench implements Callable<Integer> {
 
   @Option(names = "--runs", description = "Timed runs of each task.")
   int runs = 5;
+
+  @Option(
+      names = "--only",
+      description = "A pattern for the names of the tasks to time after the load.")
+  Pattern only = Pattern.compile("");
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
@@ -102,6 +108,7 @@ public final class ClientsBench implements Callable<Integer> {
         TINY_STATEMENTS + " x INSERT",
         server -> repeat(server, "INSERT INTO " + TABLE + " (id) VALUES (0)"));
     tasks.put("batch of " + BATCH + " INSERTs", ClientsBench::insertBatch);
+    tasks.keySet().removeIf(name -> !name.equals("COPY in") && !only.matcher(name).find());
     for (var task : tasks.entrySet()) {
       time(task.getKey(), task.getValue(), servers);
     }
