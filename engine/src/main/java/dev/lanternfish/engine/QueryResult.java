@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a script that was run in this process: that of its last statement.
+ * The outcome of a statement that was run in this process.
  *
  * @param rows each value in PostgreSQL's text form, or null
  * @param truncated whether rows beyond the limit were left out

@@ -26,7 +26,6 @@ import dev.lanternfish.sql.statement.AccessStatement.Grant;
 import dev.lanternfish.sql.statement.AccessStatement.GrantRoles;
 import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.RevokeRoles;
-import dev.lanternfish.sql.statement.AccessStatement.Securable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +34,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** Defines users and roles, and grants privileges. */
+/** Defines users and roles, and passes on the statements about privileges. */
 public final class AccessCommands {
   private static final String DAILY_MODEL_COST = "daily_model_cost";
 
@@ -53,13 +52,11 @@ public final class AccessCommands {
       case AlterRoleSetting alter -> alterSetting(alter);
       case DropRoles drop -> drop(drop);
       case Grant grant -> {
-        changeAccess(
-            grant.on(), grant.grantees(), (on, role) -> on.grant(role, grant.privileges()));
+        new Grants(scope).grant(grant);
         yield "GRANT";
       }
       case Revoke revoke -> {
-        changeAccess(
-            revoke.on(), revoke.grantees(), (on, role) -> on.revoke(role, revoke.privileges()));
+        new Grants(scope).revoke(revoke);
         yield "REVOKE";
       }
       case GrantRoles grant -> {
@@ -213,62 +210,7 @@ public final class AccessCommands {
     }
   }
 
-  private void changeAccess(
-      Securable on, List<String> grantees, BiFunction<Access, String, Access> change) {
-    Principal principal = scope.principal();
-    for (String grantee : grantees) {
-      if (!grantee.equals(Access.PUBLIC)) {
-        scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
-      }
-      AccessUpdate update =
-          (access, kind, name) -> {
-            principal.requireOwner(access, kind, name);
-            return change.apply(access, grantee);
-          };
-      switch (on) {
-        case Securable.Tables tables ->
-            tables.names().forEach(name -> changeRelation(scope.names().require(name), update));
-        case Securable.AllTablesInSchemas all ->
-            all.schemas().stream()
-                .map(schema -> scope.catalog().require(Keyspace.SCHEMAS, schema))
-                .flatMap(schema -> scope.catalog().list(Keyspace.RELATIONS, schema.name()).stream())
-                .toList()
-                .forEach(relation -> changeRelation(relation, update));
-        case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
-        case Securable.Schemas schemas ->
-            schemas.names().forEach(name -> changeSchema(name, update));
-      }
-    }
-  }
-
-  private void changeRelation(RelationEntry relation, AccessUpdate update) {
-    scope.changeRelation(
-        relation, old -> old.withAccess(update.apply(old.access(), old.kind(), old.name())));
-  }
-
-  private void changeModel(String name, AccessUpdate update) {
-    scope.change(
-        catalog ->
-            catalog.update(
-                Keyspace.MODELS,
-                name,
-                old -> old.withAccess(update.apply(old.access(), "model", name))));
-  }
-
-  private void changeSchema(String name, AccessUpdate update) {
-    scope.change(
-        catalog ->
-            catalog.update(
-                Keyspace.SCHEMAS,
-                name,
-                old -> new SchemaEntry(name, update.apply(old.access(), "schema", name))));
-  }
-
   private boolean isSelf(String role) {
     return role.equals(scope.user());
-  }
-
-  private interface AccessUpdate {
-    Access apply(Access access, String kind, String name);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Column;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
@@ -16,7 +15,6 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -25,7 +23,6 @@ import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +33,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
-/** Creates and drops tables and views. */
+/** Creates tables, and drops, truncates and comments on relations. */
 public final class RelationCommands {
   private static final String EXTERNAL_LOCATION = "external_location";
   private static final int MAX_COLUMNS = 1600;
@@ -88,65 +85,7 @@ public final class RelationCommands {
             options);
   }
 
-  void createView(SchemaStatement.CreateView create) {
-    var catalog = new StatementCatalog(scope);
-    var bound =
-        (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(create.query(), List.of());
-    var view =
-        new RelationEntry.View(
-            new Queries(scope).binder().settleView(create.query().sql()),
-            create.columnNames(),
-            renamed(bound.columns(), create.columnNames()),
-            catalog.dependencies());
-    List<RelationEntry> used = view.reads(scope.catalog());
-    boolean temporary = create.temporary() || used.stream().anyMatch(RelationEntry::temporary);
-    QualifiedName name = scope.names().forCreation(create.name(), temporary);
-    scope.change(latest -> used.forEach(latest::latest));
-    Optional<RelationEntry> old = scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(name));
-    if (create.orReplace() && old.isPresent()) {
-      replaceView(old.get(), view);
-    } else {
-      register(name, view);
-    }
-  }
-
-  private void replaceView(RelationEntry old, RelationEntry.View view) {
-    requireKind(old, RelationKind.VIEW);
-    scope.principal().requireOwner(old);
-    List<Column> kept = ((RelationEntry.View) old.body()).columns();
-    if (Collections.indexOfSubList(view.columns(), kept) != 0) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION, "cannot drop, rename or change the columns of a view");
-    }
-    scope.changeRelation(old, entry -> entry.withBody(view));
-    scope.change(
-        catalog -> {
-          List<RelationEntry> dependents = dependents(catalog, old);
-          if (dependents.stream().anyMatch(dependent -> dependent.oid() == old.oid())) {
-            throw new SqlException(
-                SqlState.INVALID_OBJECT_DEFINITION,
-                "view \"" + old.name() + "\" would read itself");
-          }
-          if (!dependents.isEmpty() && view.columns().size() > kept.size()) {
-            throw SqlException.unsupported("adding columns to a view that other views read");
-          }
-        });
-  }
-
-  private static List<Column> renamed(List<Column> columns, List<String> names) {
-    if (names.size() > columns.size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
-    }
-    List<Column> renamed = new ArrayList<>(columns);
-    for (int i = 0; i < names.size(); i++) {
-      renamed.set(i, new Column(names.get(i), columns.get(i).type()));
-    }
-    requireDistinct(renamed.stream().map(Column::name).toList());
-    return renamed;
-  }
-
-  private RelationEntry register(QualifiedName name, RelationEntry.Body body) {
+  RelationEntry register(QualifiedName name, RelationEntry.Body body) {
     Set<Integer> taken =
         scope.catalog().list(Keyspace.RELATIONS).stream()
             .map(RelationEntry::oid)
@@ -189,13 +128,19 @@ public final class RelationCommands {
                 relations.add(relation);
               });
     }
-    drop(scope.transaction(), relations, drop.cascade())
-        .forEach(view -> scope.caller().notice(Notice.of("drop cascades to view " + view.name())));
+    announceCascade(drop(scope.transaction(), relations, drop.cascade()));
   }
 
-  /** Drops all that a schema holds, and the views that read any of it. */
-  public static void dropContents(Work work, String schema) {
-    drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
+  void announceCascade(List<RelationEntry> views) {
+    views.forEach(view -> scope.caller().notice(Notice.of("drop cascades to view " + view.name())));
+  }
+
+  /**
+   * Drops all that a schema holds. Returns the views of other schemas that read any of it, and went
+   * too.
+   */
+  public static List<RelationEntry> dropContents(Work work, String schema) {
+    return drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
   }
 
   /** Returns the views that a cascade dropped as well. */
@@ -203,14 +148,14 @@ public final class RelationCommands {
       Work work, List<RelationEntry> relations, boolean cascade) {
     Set<RelationEntry> all = new LinkedHashSet<>(relations);
     if (cascade) {
-      relations.forEach(relation -> all.addAll(dependents(work.catalog(), relation)));
+      relations.forEach(relation -> all.addAll(Dependents.of(work.catalog(), relation)));
     }
     work.change(
         catalog -> {
           all.forEach(
               relation -> catalog.remove(Keyspace.RELATIONS, catalog.latest(relation).key()));
           all.forEach(
-              relation -> requireNoDependents(catalog, relation, "drop " + relation.kind()));
+              relation -> Dependents.requireNone(catalog, relation, "drop " + relation.kind()));
         });
     for (RelationEntry relation : all) {
       if (relation.body() instanceof RelationEntry.Stored) {
@@ -218,28 +163,6 @@ public final class RelationCommands {
       }
     }
     return all.stream().filter(relation -> !relations.contains(relation)).toList();
-  }
-
-  static void requireNoDependents(Draft catalog, RelationEntry relation, String action) {
-    for (RelationEntry view : dependents(catalog, relation)) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot %s %s because view %s depends on it"
-              .formatted(action, relation.name(), view.name()));
-    }
-  }
-
-  /** The views that read a relation, directly or through other views. */
-  private static List<RelationEntry> dependents(Draft catalog, RelationEntry relation) {
-    List<RelationEntry> others = new ArrayList<>(catalog.list(Keyspace.RELATIONS));
-    List<RelationEntry> found = new ArrayList<>(List.of(relation));
-    for (int i = 0; i < found.size(); i++) {
-      QualifiedName read = found.get(i).qualifiedName();
-      List<RelationEntry> readers = others.stream().filter(view -> view.dependsOn(read)).toList();
-      others.removeAll(readers);
-      found.addAll(readers);
-    }
-    return found.subList(1, found.size());
   }
 
   void truncate(SchemaStatement.Truncate truncate) {

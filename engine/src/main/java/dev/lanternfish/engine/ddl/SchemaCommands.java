@@ -25,7 +25,7 @@ public final class SchemaCommands {
       case SchemaStatement.CreateTable create ->
           done("CREATE TABLE", () -> relations.createTable(create));
       case SchemaStatement.CreateView create ->
-          done("CREATE VIEW", () -> relations.createView(create));
+          done("CREATE VIEW", () -> new ViewCommands(scope).create(create));
       case SchemaStatement.DropRelations drop ->
           done("DROP " + drop.kind(), () -> relations.drop(drop));
       case SchemaStatement.AlterRelation alter -> done("ALTER " + alter.kind(), () -> alter(alter));
@@ -85,7 +85,8 @@ public final class SchemaCommands {
           .principal()
           .requireOwner(scope.catalog().require(Keyspace.SCHEMAS, name).access(), "schema", name);
       if (drop.cascade()) {
-        RelationCommands.dropContents(scope.transaction(), name);
+        new RelationCommands(scope)
+            .announceCascade(RelationCommands.dropContents(scope.transaction(), name));
       }
       scope.change(
           catalog -> {

@@ -169,7 +169,7 @@ public final class TableAlterations {
   }
 
   private void requireNoViews(String action) {
-    scope.change(catalog -> RelationCommands.requireNoDependents(catalog, relation, action));
+    scope.change(catalog -> Dependents.requireNone(catalog, relation, action));
   }
 
   private Table table() {

@@ -111,9 +111,8 @@ public final class Sessions {
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
     }
-    // On a busy node a cancel can overtake its statement. A client waits for the cancel's
-    // connection
-    // to close before it sends another, so one that begins meanwhile is the one that was meant.
+    // On a busy node a cancel can overtake its statement. A client waits for the cancel to end
+    // before it sends another statement, so one that begins meanwhile is the one that was meant.
     for (int i = 0; i < OVERTAKING_POLLS && !session.runner().hasRequest(); i++) {
       Uninterruptibles.sleepUninterruptibly(OVERTAKING_POLL);
     }

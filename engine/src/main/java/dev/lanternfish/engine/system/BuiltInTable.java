@@ -41,6 +41,10 @@ public final class BuiltInTable<T> {
     return new BuiltInTable<>(BuiltInTables.PG_CATALOG, name, items);
   }
 
+  static <T> BuiltInTable<T> inSystem(String name, Function<Scope, List<T>> items) {
+    return new BuiltInTable<>(BuiltInTables.SYSTEM, name, items);
+  }
+
   BuiltInTable<T> column(String column, SqlType type, Field<T> field) {
     columns.add(new Column(column, type));
     fields.add(field);

@@ -24,6 +24,7 @@ public final class BuiltInTables {
           Iterables.concat(
               List.of(
                   SystemTables.all(),
+                  DefinitionTables.all(),
                   RelationLookups.all(),
                   PgRelations.all(),
                   PgDependencies.all(),

@@ -24,7 +24,7 @@ final class PrivilegeLookup {
   private PrivilegeLookup() {}
 
   static BuiltInTable<Held> table() {
-    return new BuiltInTable<>(BuiltInTables.SYSTEM, "privileges", PrivilegeLookup::held)
+    return BuiltInTable.inSystem("privileges", PrivilegeLookup::held)
         .text("role_name", Held::role)
         .text("kind", held -> held.on().kind())
         .text("name", held -> held.on().name())

@@ -26,7 +26,7 @@ final class RelationLookups {
 
   static List<BuiltInTable<?>> all() {
     return List.of(
-        new BuiltInTable<>(BuiltInTables.SYSTEM, "relations", RelationLookups::named)
+        BuiltInTable.inSystem("relations", RelationLookups::named)
             .oid("oid", named -> named.relation().oid())
             .text("name", named -> named.spellings().getFirst())
             .bool("visible", Named::visible)
@@ -38,7 +38,7 @@ final class RelationLookups {
             .column(
                 "privileges", SqlType.arrayOf(SqlType.TEXT), named -> named.relation().privileges())
             .text("view_sql", named -> named.relation().viewSql()),
-        new BuiltInTable<>(BuiltInTables.SYSTEM, "relation_spellings", RelationLookups::spellings)
+        BuiltInTable.inSystem("relation_spellings", RelationLookups::spellings)
             .text("spelling", Map.Entry::getKey)
             .oid("oid", Map.Entry::getValue));
   }

@@ -5,22 +5,15 @@ import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.activity.UsageEntry;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.settings.Quantities;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +21,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of the system schema. A user sees their own rows, and an administrator everyone's. */
+/**
+ * The tables of the system schema about what runs. A user sees their own rows, and an administrator
+ * everyone's.
+ */
 final class SystemTables {
   private record Site(QueryInfo query, QueryInfo.SiteUsage usage) {}
 
@@ -41,12 +37,7 @@ final class SystemTables {
   private SystemTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(
-        queries(), plans(), callSites(), jobs(), nodes(), usage(), gateways(), models(), users());
-  }
-
-  private static <T> BuiltInTable<T> table(String name, Function<Scope, List<T>> items) {
-    return new BuiltInTable<>(BuiltInTables.SYSTEM, name, items);
+    return List.of(queries(), plans(), callSites(), jobs(), nodes(), usage());
   }
 
   private static List<QueryInfo> queries(Scope scope, boolean withPlans) {
@@ -55,7 +46,7 @@ final class SystemTables {
 
   private static BuiltInTable<QueryInfo> queries() {
     BuiltInTable<QueryInfo> table =
-        table("queries", scope -> queries(scope, false))
+        BuiltInTable.inSystem("queries", scope -> queries(scope, false))
             .text("query_id", QueryInfo::id)
             .text("user_name", QueryInfo::user)
             .text("state", QueryInfo::state)
@@ -71,7 +62,7 @@ final class SystemTables {
 
   private static BuiltInTable<Job> jobs() {
     BuiltInTable<Job> table =
-        table(
+        BuiltInTable.inSystem(
                 "jobs",
                 scope ->
                     Jobs.list(scope).stream()
@@ -114,13 +105,13 @@ final class SystemTables {
   }
 
   private static BuiltInTable<QueryInfo> plans() {
-    return table("query_plans", scope -> queries(scope, true))
+    return BuiltInTable.inSystem("query_plans", scope -> queries(scope, true))
         .text("query_id", QueryInfo::id)
         .text("plan", QueryInfo::plan);
   }
 
   private static BuiltInTable<Site> callSites() {
-    return table(
+    return BuiltInTable.inSystem(
             "call_sites",
             scope ->
                 queries(scope, false).stream()
@@ -134,7 +125,7 @@ final class SystemTables {
   }
 
   private static BuiltInTable<Node> nodes() {
-    return table("nodes", SystemTables::nodes)
+    return BuiltInTable.inSystem("nodes", SystemTables::nodes)
         .text("name", node -> node.member().name())
         .text("role", node -> node.member().role())
         .text("state", node -> node.member().state())
@@ -161,7 +152,7 @@ final class SystemTables {
   }
 
   private static BuiltInTable<Usage> usage() {
-    return table("usage", SystemTables::usage)
+    return BuiltInTable.inSystem("usage", SystemTables::usage)
         .column("day", SqlType.DATE, usage -> usage.entry().day())
         .text("user_name", usage -> usage.entry().user())
         .text("model", Usage::model)
@@ -177,70 +168,5 @@ final class SystemTables {
       }
     }
     return rows;
-  }
-
-  /** Everyone may see the quotas. Where a gateway is, only an administrator. */
-  private static BuiltInTable<GatewayRow> gateways() {
-    return table(
-            "gateways",
-            scope ->
-                scope.catalog().list(Keyspace.GATEWAYS).stream()
-                    .map(gateway -> new GatewayRow(gateway, scope.principal().administrator()))
-                    .toList())
-        .text("name", row -> row.gateway().name())
-        .text("url", row -> row.inFull() ? withoutQuery(row.gateway().url()) : null)
-        .bigint("requests_per_second", row -> limit(row.gateway().quota().requestsPerSecond()))
-        .bigint("requests_per_minute", row -> limit(row.gateway().quota().requestsPerMinute()))
-        .bigint("tokens_per_minute", row -> limit(row.gateway().quota().tokensPerMinute()))
-        .bigint("max_in_flight", row -> limit(row.gateway().quota().maxInFlight()))
-        .text("timeout", row -> Quantities.print(row.gateway().timeout()));
-  }
-
-  private record GatewayRow(Gateway gateway, boolean inFull) {}
-
-  /** Some gateways take a key as a query parameter. */
-  private static String withoutQuery(URI url) {
-    return url.getScheme() + "://" + url.getRawAuthority() + url.getRawPath();
-  }
-
-  private static @Nullable Long limit(long limit) {
-    return limit == Quota.NONE ? null : limit;
-  }
-
-  private static BuiltInTable<Model> models() {
-    return table(
-            "models",
-            scope ->
-                scope.catalog().list(Keyspace.MODELS).stream()
-                    .map(model -> model.resolve(scope.catalog()))
-                    .toList())
-        .text("name", Model::name)
-        .text("gateway", model -> model.gateway().name())
-        .text("kind", Model::kind)
-        .text("remote_name", Model::remoteName)
-        .number("input_price", Model::inputPrice)
-        .number("output_price", Model::outputPrice)
-        .number("temperature", Model::temperature)
-        .integer(
-            "max_output_tokens",
-            model -> model.maxOutputTokens() == 0 ? null : model.maxOutputTokens())
-        .integer("pack_rows", Model::packRows)
-        .text("cache_ttl", model -> Quantities.print(model.cacheTtl()));
-  }
-
-  private static BuiltInTable<RoleEntry> users() {
-    return table(
-            "users",
-            scope -> {
-              Principal viewer = scope.principal();
-              return scope.catalog().list(Keyspace.ROLES).stream()
-                  .filter(role -> viewer.oversees(role.name()))
-                  .toList();
-            })
-        .text("name", RoleEntry::name)
-        .bool("can_login", RoleEntry::login)
-        .bool("administrator", RoleEntry::superuser)
-        .column("member_of", SqlType.arrayOf(SqlType.TEXT), role -> List.copyOf(role.memberOf()))
-        .number("daily_model_cost", RoleEntry::dailyModelCost);
   }
 }

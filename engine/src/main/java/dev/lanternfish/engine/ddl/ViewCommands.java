@@ -1,0 +1,85 @@
+package dev.lanternfish.engine.ddl;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementCatalog;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates and replaces views. */
+final class ViewCommands {
+  private final Scope scope;
+
+  ViewCommands(Scope scope) {
+    this.scope = scope;
+  }
+
+  void create(SchemaStatement.CreateView create) {
+    var catalog = new StatementCatalog(scope);
+    var bound =
+        (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(create.query(), List.of());
+    var view =
+        new RelationEntry.View(
+            new Queries(scope).binder().settleView(create.query().sql()),
+            create.columnNames(),
+            renamed(bound.columns(), create.columnNames()),
+            catalog.dependencies());
+    List<RelationEntry> used = view.reads(scope.catalog());
+    boolean temporary = create.temporary() || used.stream().anyMatch(RelationEntry::temporary);
+    QualifiedName name = scope.names().forCreation(create.name(), temporary);
+    scope.change(latest -> used.forEach(latest::latest));
+    Optional<RelationEntry> old = scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(name));
+    if (create.orReplace() && old.isPresent()) {
+      replace(old.get(), view);
+    } else {
+      new RelationCommands(scope).register(name, view);
+    }
+  }
+
+  private void replace(RelationEntry old, RelationEntry.View view) {
+    RelationCommands.requireKind(old, RelationKind.VIEW);
+    scope.principal().requireOwner(old);
+    List<Column> kept = ((RelationEntry.View) old.body()).columns();
+    if (Collections.indexOfSubList(view.columns(), kept) != 0) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION, "cannot drop, rename or change the columns of a view");
+    }
+    scope.changeRelation(old, entry -> entry.withBody(view));
+    scope.change(
+        catalog -> {
+          List<RelationEntry> dependents = Dependents.of(catalog, old);
+          if (dependents.stream().anyMatch(dependent -> dependent.oid() == old.oid())) {
+            throw new SqlException(
+                SqlState.INVALID_OBJECT_DEFINITION,
+                "view \"" + old.name() + "\" would read itself");
+          }
+          if (!dependents.isEmpty() && view.columns().size() > kept.size()) {
+            throw SqlException.unsupported("adding columns to a view that other views read");
+          }
+        });
+  }
+
+  private static List<Column> renamed(List<Column> columns, List<String> names) {
+    if (names.size() > columns.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    List<Column> renamed = new ArrayList<>(columns);
+    for (int i = 0; i < names.size(); i++) {
+      renamed.set(i, new Column(names.get(i), columns.get(i).type()));
+    }
+    RelationCommands.requireDistinct(renamed.stream().map(Column::name).toList());
+    return renamed;
+  }
+}
