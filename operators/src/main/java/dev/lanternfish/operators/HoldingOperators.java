@@ -1,14 +1,17 @@
 package dev.lanternfish.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.operators.aggregate.Aggregation;
 import dev.lanternfish.operators.join.HashJoin;
-import dev.lanternfish.operators.sort.RunSorter;
+import dev.lanternfish.operators.join.KeptOrder;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.sort.TopRows;
+import dev.lanternfish.operators.stage.Runs;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.operators.stage.StageOperator;
 import dev.lanternfish.operators.window.Windowing;
@@ -16,9 +19,11 @@ import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.Window;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,9 +43,7 @@ public final class HoldingOperators implements OperatorPlanner {
           case Sort sort when sort.presorted() > 0 -> sortRuns(sort, planner);
           case Sort sort ->
               planner.merge(
-                  then(
-                      planner.plan(sort.input()),
-                      context -> new Sorter(sort.types(), sort.keys(), context, context.memory())),
+                  then(planner.plan(sort.input()), context -> sorter(sort, context)),
                   sort.types(),
                   sort.keys());
           case TopK top -> topK(top, planner);
@@ -55,6 +58,13 @@ public final class HoldingOperators implements OperatorPlanner {
 
   private static Pipeline aggregate(Aggregate node, TaskPlanner planner) {
     Pipeline input = planner.plan(node.input());
+    if (node.isPaced()) {
+      return input.then(
+          Pipeline.HOLDING_BYTES,
+          context ->
+              new Runs(node.input().types(), node.keys(), () -> new Aggregation(node, context))
+                  .ofGroups());
+    }
     if (node.step() == Aggregate.Step.PARTIAL) {
       return then(input, context -> new Aggregation(node, context));
     }
@@ -89,10 +99,18 @@ public final class HoldingOperators implements OperatorPlanner {
 
   private Pipeline sortRuns(Sort sort, TaskPlanner planner) {
     Pipeline input = planner.plan(sort.input());
-    HashJoin join = joins.get(sort.input());
+    if (sort.presorted() == sort.keys().size()) {
+      HashJoin join = requireNonNull(joins.get(sort.input()));
+      return then(input, context -> new KeptOrder(join, sorter(sort, context)));
+    }
+    List<Integer> keys = sort.keys().stream().limit(sort.presorted()).map(SortKey::column).toList();
     return input.then(
         Pipeline.HOLDING_BYTES,
-        context -> RunSorter.operator(sort, () -> join != null && join.hasSpilled(), context));
+        context -> new Runs(sort.types(), keys, () -> sorter(sort, context)).ofRows());
+  }
+
+  private static Stage sorter(Sort sort, OperatorContext context) {
+    return new Sorter(sort.types(), sort.keys(), context, context.memory());
   }
 
   private static Pipeline topK(TopK node, TaskPlanner planner) {

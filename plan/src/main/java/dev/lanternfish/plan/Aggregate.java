@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 /**
  * Groups rows by the key columns, with NULL equal to NULL, and puts out the keys and then one
  * column for each call. With no keys, a SINGLE or FINAL step puts out one row even for an empty
- * input.
+ * input. If it {@link #isPaced}, each group's rows arrive together, and the groups leave in that
+ * order.
  */
 public record Aggregate(PlanNode input, Step step, List<Integer> keys, List<AggregateCall> calls)
     implements PlanNode {

@@ -12,18 +12,10 @@ import java.util.stream.Stream;
  * @param keepOrder whether groups must leave in the order they came
  */
 public record FirstMatch(PlanNode input, boolean keepOrder, Pace pace) implements PlanNode {
-  public GroupGate gate() {
-    return input
-        .descendants()
-        .filter(GroupGate.class::isInstance)
-        .map(GroupGate.class::cast)
-        .findFirst()
-        .orElseThrow();
-  }
 
   @Override
   public List<SqlType> types() {
-    GroupGate gate = gate();
+    GroupGate gate = GroupGate.below(this);
     return Stream.concat(gate.keys().stream().map(gate.types()::get), Stream.of(SqlType.BOOLEAN))
         .toList();
   }

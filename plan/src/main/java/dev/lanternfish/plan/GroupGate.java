@@ -5,10 +5,15 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Lets through the rows that the {@link FirstMatch} above still needs, each with its group's number
- * as a last column. Rows that are equal in the keys are a group, and arrive together.
+ * Lets through the rows that the {@link FirstMatch} or {@link FirstRows} above still needs, each
+ * with its group's number as a last column. Rows that are equal in the keys are a group, and arrive
+ * together.
  */
 public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode {
+  public static GroupGate below(PlanNode node) {
+    return node instanceof GroupGate gate ? gate : below(node.inputs().getFirst());
+  }
+
   @Override
   public List<SqlType> types() {
     return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT)).toList();

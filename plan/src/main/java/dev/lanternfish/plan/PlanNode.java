@@ -14,6 +14,7 @@ public sealed interface PlanNode
     permits Aggregate,
         Filter,
         FirstMatch,
+        FirstRows,
         Generate,
         GroupGate,
         GroupingSets,
@@ -38,7 +39,8 @@ public sealed interface PlanNode
     return switch (this) {
       case FirstMatch match -> match.pace() != Pace.NONE;
       case ModelCall call -> call.pace() != Pace.NONE || call.input().isPaced();
-      case Filter _, Project _, Generate _, Join _, Sort _ -> inputs().getFirst().isPaced();
+      case Filter _, Project _, Generate _, Join _, Sort _, Aggregate _ ->
+          inputs().getFirst().isPaced();
       default -> false;
     };
   }

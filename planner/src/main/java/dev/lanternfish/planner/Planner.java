@@ -13,6 +13,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.PaceCalls;
+import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
 import dev.lanternfish.planner.cost.Estimator;
@@ -33,6 +34,7 @@ import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
+import dev.lanternfish.planner.subquery.CountsToExists;
 import dev.lanternfish.planner.subquery.Decorrelate;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
 import java.util.ArrayList;
@@ -111,6 +113,7 @@ public final class Planner {
         LowerValues::apply,
         LowerSetOperations::apply,
         LowerAggregates::apply,
+        CountsToExists::apply,
         PushDownLimits::apply,
         // Filters go down before decorrelation, which copies them with the outer rows.
         SubqueriesToJoins::apply,
@@ -121,6 +124,7 @@ public final class Planner {
         PushDownFilters::apply,
         prune,
         SplitDistinctAggregates::apply,
+        RaiseCostlyExists::apply,
         rel -> OrderJoins.apply(rel, estimator),
         SkipDroppedGroups::apply,
         SkipUnjoinedGroups::apply,
@@ -129,7 +133,7 @@ public final class Planner {
         PushDownFilters::apply,
         prune,
         LiftCalls::apply,
-        new PaceCalls(estimator)::apply);
+        rel -> PaceCalls.apply(rel, estimator));
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {

@@ -73,7 +73,7 @@ final class QueryGenerator {
                 rows.sql,
                 pick("", "", ownTest + " AND ", condition(1, scope) + pick(" AND ", " OR ")));
     String summary = call("ai_summarize(%s)", 1, scope);
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(14)) {
       case 0, 1 ->
           "%s %s EXISTS (SELECT FROM %s WHERE %s %s %s AND %s)"
               .formatted(
@@ -117,6 +117,40 @@ final class QueryGenerator {
                   rows.sql,
                   pick("g", "g", "g, " + label, "ROLLUP (g)"),
                   pick("", " HAVING count(*) > 2", " HAVING sum(k) % 2 = 0 AND min(s) < 'u'"));
+      case 8 ->
+          "%s (SELECT count(*) FROM %s WHERE %s = %s AND %s) %s"
+              .formatted(
+                  where,
+                  other.sql,
+                  number(List.of(other)),
+                  number(scope),
+                  test,
+                  pick("> 0", "= 0", "> 1"));
+      case 9 ->
+          pick(
+                  "SELECT DISTINCT ON (g) * FROM %s WHERE %s ORDER BY g, k DESC, s, t",
+                  "SELECT k, g, s, t FROM (SELECT *, row_number() OVER (PARTITION BY g %% 2 ORDER BY t, k, g, s) AS n FROM %s WHERE %s) w WHERE n <= 3",
+                  "SELECT g AS k, 1 AS g, 'a' AS s, max(t) AS t FROM %s WHERE %s GROUP BY 1",
+                  "SELECT min(g) AS k, 1 AS g, 'a' AS s, 'b' AS t FROM %s WHERE %s")
+              .formatted(rows.sql, ownTest);
+      case 10 ->
+          "SELECT k, count(*)::int AS g, s, max(%s) AS t FROM %s WHERE %s GROUP BY k, s%s"
+              .formatted(summary, rows.sql, ownTest, pick("", " HAVING sum(k) % 2 = 0"));
+      case 11 ->
+          "SELECT %s FROM %s %s SELECT %1$s FROM %s WHERE %s"
+              .formatted(
+                  "g AS k, k % 2 AS g, left(s, 1) AS s, 'b' AS t",
+                  other.sql, pick("EXCEPT", "EXCEPT ALL", "INTERSECT ALL"), rows.sql, ownTest);
+      case 12 ->
+          "SELECT %1$s.k, %2$s.g, %1$s.s, %2$s.t FROM %3$s %4$s JOIN %5$s ON %6$s = %7$s"
+              .formatted(
+                  other.alias,
+                  rows.alias,
+                  other.sql,
+                  pick("", "LEFT", "RIGHT"),
+                  rows.sql,
+                  number(List.of(other)),
+                  number(scope));
       default ->
           "SELECT * FROM (SELECT k, (sum(k) OVER same)::int AS g, s, max(%s) OVER same AS t FROM %s WINDOW same AS (PARTITION BY g)) w%s"
               .formatted(

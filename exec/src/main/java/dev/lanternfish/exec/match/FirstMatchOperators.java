@@ -5,13 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.exec.stream.StreamingOperator;
 import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.FirstRows;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.PlanNode;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 
-/** Plans a {@link FirstMatch} and its {@link GroupGate}, which share a driver and their groups. */
+/** Plans a {@link GroupGate} and the node that steers it, which share a driver and their groups. */
 public final class FirstMatchOperators implements OperatorPlanner {
   private final long slack;
   private final IdentityHashMap<GroupGate, OpenGroups> groups = new IdentityHashMap<>();
@@ -28,9 +30,22 @@ public final class FirstMatchOperators implements OperatorPlanner {
     return Optional.ofNullable(
         switch (node) {
           case FirstMatch match -> {
-            OpenGroups open = new OpenGroups(match, slack);
-            groups.put(match.gate(), open);
+            OpenGroups open = OpenGroups.forResults(match, slack);
+            groups.put(GroupGate.below(match), open);
             yield planner.plan(match.input()).then(_ -> new MatchOperator(match, open));
+          }
+          case FirstRows first -> {
+            OpenGroups open = OpenGroups.forRows(first.count());
+            groups.put(GroupGate.below(first), open);
+            yield planner
+                .plan(first.input())
+                .then(
+                    _ ->
+                        StreamingOperator.mapping(
+                            page -> {
+                              open.answer(page);
+                              return page;
+                            }));
           }
           case GroupGate gate -> {
             OpenGroups open = requireNonNull(groups.get(gate));

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits its rows into groups, and holds each row until its group needs it tested or has a match.
+ * Splits its rows into groups, and holds each row until its group needs it tested or has enough.
  */
 final class GateOperator implements Operator {
   static final long PAGE_BYTES = 256 << 10;
@@ -99,7 +99,7 @@ final class GateOperator implements Operator {
       if (current != null && order.compare(currentPage, currentPosition, page, position) != 0) {
         endGroup();
       }
-      if (current != null && current.hasMatch()) {
+      if (current != null && current.hasEnough()) {
         continue;
       }
       if (!hasRoom() || (current == null && !groups.canOpen())) {

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group, from its first row until its result leaves.
  *
- * <p>Its rows are tested in waves of half as many as have failed so far. So a small group wastes no
- * call, a large one takes few round trips, and a second run asks about the same rows.
+ * <p>Its rows are tested in waves of half as many as have failed so far, or as many as must yet
+ * pass. So a small group wastes no call, a large one takes few round trips, and a second run asks
+ * about the same rows.
  */
 final class Group {
   /** After this many failures a wave no longer waits for its slowest answer. */
@@ -21,11 +22,15 @@ final class Group {
 
   private long sentRows;
   private long answeredRows;
-  private long allowedRows = 1;
+  private long allowedRows;
+  private long lackingMatches;
   private boolean ended;
-  private @Nullable Boolean result;
+  private long failedRows;
+  private boolean anyFalse;
 
-  Group(long number, byte[] keys) {
+  Group(long number, byte[] keys, long matches) {
+    allowedRows = matches;
+    lackingMatches = matches;
     this.number = number;
     this.keys = keys;
   }
@@ -45,11 +50,11 @@ final class Group {
 
   void answer(@Nullable Boolean passed) {
     answeredRows++;
-    if (passed != null && !hasMatch()) {
-      result = passed;
-    }
-    if (answeredRows == allowedRows || answeredRows >= SLIDING_ROWS) {
-      allowedRows = answeredRows + Math.max(1, answeredRows / 2);
+    lackingMatches -= Boolean.TRUE.equals(passed) ? 1 : 0;
+    failedRows += Boolean.TRUE.equals(passed) ? 0 : 1;
+    anyFalse |= Boolean.FALSE.equals(passed);
+    if (answeredRows == allowedRows || failedRows >= SLIDING_ROWS) {
+      allowedRows = answeredRows + Math.max(lackingMatches, failedRows / 2);
     }
   }
 
@@ -58,16 +63,16 @@ final class Group {
     ended = true;
   }
 
-  boolean hasMatch() {
-    return Boolean.TRUE.equals(result);
+  boolean hasEnough() {
+    return lackingMatches <= 0;
   }
 
   boolean isDecided() {
-    return hasMatch() || (ended && parked.isEmpty() && awaitedRows() == 0);
+    return hasEnough() || (ended && parked.isEmpty() && awaitedRows() == 0);
   }
 
   /** Null if every test was NULL. */
   @Nullable Boolean result() {
-    return result;
+    return hasEnough() || anyFalse ? hasEnough() : null;
   }
 }

@@ -5,9 +5,9 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import io.trino.spi.Page;
-import io.trino.spi.type.BigintType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,8 @@ final class MatchOperator implements Operator {
 
   MatchOperator(FirstMatch node, OpenGroups groups) {
     this.groups = groups;
-    keys = new RowCodec(node.gate().types(), node.gate().keys());
+    GroupGate gate = GroupGate.below(node);
+    keys = new RowCodec(gate.types(), gate.keys());
   }
 
   @Override
@@ -33,11 +34,7 @@ final class MatchOperator implements Operator {
 
   @Override
   public void addInput(Page page) {
-    for (int row = 0; row < page.getPositionCount(); row++) {
-      groups.answer(
-          BigintType.BIGINT.getLong(page.getBlock(0), row),
-          (Boolean) Values.read(SqlType.BOOLEAN, page.getBlock(1), row));
-    }
+    groups.answer(page);
   }
 
   @Override

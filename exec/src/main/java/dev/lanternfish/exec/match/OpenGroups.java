@@ -1,9 +1,13 @@
 package dev.lanternfish.exec.match;
 
 import com.google.common.math.LongMath;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
+import io.trino.spi.Page;
+import io.trino.spi.type.BigintType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +29,16 @@ final class OpenGroups {
   private static final int GROUP_BYTES = 256;
   private static final int ROW_BYTES = 24;
 
-  private final boolean keepOrder;
-  private final long spareGroups;
+  private enum Results {
+    IN_ORDER,
+    AS_DECIDED,
+    UNWANTED
+  }
+
+  private final Results results;
+
+  /** How many rows of a group must pass. */
+  private final long matches;
 
   /** Those that have rows out for testing or may yet have, by number. */
   private final Map<Long, Group> undecided = new HashMap<>();
@@ -38,17 +50,29 @@ final class OpenGroups {
 
   private long openedGroups;
   private long takenGroups;
-  private long wantedGroups;
-  private long spareRows;
+  private long wantedGroups = Limit.ALL;
+  private long spareGroups;
+  private long spareRows = Limit.ALL;
   private long parkedRows;
   private long bytes;
 
-  OpenGroups(FirstMatch node, long slack) {
-    boolean paced = node.pace() != Pace.NONE;
-    keepOrder = node.keepOrder();
-    wantedGroups = paced ? 0 : Limit.ALL;
-    spareGroups = slack / 2;
-    spareRows = paced ? slack - spareGroups : Limit.ALL;
+  private OpenGroups(Results results, long matches) {
+    this.results = results;
+    this.matches = matches;
+  }
+
+  static OpenGroups forResults(FirstMatch node, long slack) {
+    OpenGroups groups = new OpenGroups(node.keepOrder() ? Results.IN_ORDER : Results.AS_DECIDED, 1);
+    if (node.pace() != Pace.NONE) {
+      groups.wantedGroups = 0;
+      groups.spareGroups = slack / 2;
+      groups.spareRows = slack - groups.spareGroups;
+    }
+    return groups;
+  }
+
+  static OpenGroups forRows(long matches) {
+    return new OpenGroups(Results.UNWANTED, matches);
   }
 
   /** Returns whether more groups are wanted than before. */
@@ -63,9 +87,9 @@ final class OpenGroups {
   }
 
   Group open(byte[] keys) {
-    Group group = new Group(openedGroups++, keys);
+    Group group = new Group(openedGroups++, keys, matches);
     undecided.put(group.number, group);
-    if (keepOrder) {
+    if (results == Results.IN_ORDER) {
       leaving.add(group);
     }
     bytes += GROUP_BYTES + keys.length;
@@ -101,14 +125,23 @@ final class OpenGroups {
     }
   }
 
-  void answer(long number, @Nullable Boolean passed) {
+  /** Takes rows that start with their group's number and their test. */
+  void answer(Page page) {
+    for (int row = 0; row < page.getPositionCount(); row++) {
+      answer(
+          BigintType.BIGINT.getLong(page.getBlock(0), row),
+          (Boolean) Values.read(SqlType.BOOLEAN, page.getBlock(1), row));
+    }
+  }
+
+  private void answer(long number, @Nullable Boolean passed) {
     Group group = undecided.get(number);
     if (group == null) {
       spareRows += Boolean.TRUE.equals(passed) ? 0 : 1;
       return;
     }
     group.answer(passed);
-    spareRows += group.awaitedRows() == 0 || group.hasMatch() ? 0 : 1;
+    spareRows += group.awaitedRows() == 0 || group.hasEnough() ? 0 : 1;
     review(group);
   }
 
@@ -116,8 +149,10 @@ final class OpenGroups {
     if (group.isDecided() && undecided.remove(group.number) != null) {
       group.parked.forEach(this::unpark);
       group.parked.clear();
-      if (!keepOrder) {
+      if (results == Results.AS_DECIDED) {
         leaving.add(group);
+      } else if (results == Results.UNWANTED) {
+        forget(group);
       }
     } else if (group.canSend()) {
       sendable.add(group);
@@ -138,10 +173,14 @@ final class OpenGroups {
     List<Group> taken = new ArrayList<>();
     for (long floor = bytes - maxBytes; bytes > floor && hasResult(); ) {
       taken.add(leaving.remove());
-      bytes -= GROUP_BYTES + taken.getLast().keys.length;
+      forget(taken.getLast());
     }
-    takenGroups += taken.size();
     return taken;
+  }
+
+  private void forget(Group group) {
+    bytes -= GROUP_BYTES + group.keys.length;
+    takenGroups++;
   }
 
   boolean hasParkedRows() {

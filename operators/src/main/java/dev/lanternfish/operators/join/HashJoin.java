@@ -50,7 +50,7 @@ public final class HashJoin {
   }
 
   /** Whether left rows are set aside until the last has come, and so lose their order. */
-  public boolean hasSpilled() {
+  boolean hasSpilled() {
     return built.isDone() && built.resultNow().table() == null;
   }
 

@@ -8,6 +8,9 @@ import dev.lanternfish.plan.Window.BoundKind;
 import dev.lanternfish.plan.Window.Exclusion;
 import dev.lanternfish.plan.Window.Unit;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,11 @@ public sealed interface Rel {
   record Compute(Rel input, List<Assignment> assignments) implements Unary {}
 
   /** GROUP BY, or with no calls DISTINCT. With no keys it gives one row even for an empty input. */
-  record Aggregate(Rel input, List<Assignment> keys, List<AggregateValue> calls) implements Unary {}
+  record Aggregate(Rel input, List<Assignment> keys, List<AggregateValue> calls) implements Unary {
+    public List<Term> keyValues() {
+      return keys.stream().map(Assignment::value).toList();
+    }
+  }
 
   /**
    * As {@link dev.lanternfish.plan.AggregateCall}. {@code ai_agg} is not one: it is a model call on
@@ -102,6 +109,14 @@ public sealed interface Rel {
     }
   }
 
+  /**
+   * A filter that may leave out the rows of a partition that follow the first {@code count} to
+   * pass. Only the planner makes it, of a model predicate.
+   */
+  record FirstPassing(
+      Rel input, Term condition, List<Term> partitionBy, List<Ordering> orderBy, long count)
+      implements Unary {}
+
   /** A count of {@link Long#MAX_VALUE} is LIMIT ALL. */
   record Limit(Rel input, long offset, long count) implements Unary {
     public long rowsRead() {
@@ -141,8 +156,14 @@ public sealed interface Rel {
    * Each branch has one output for each variable, of its type. EXCEPT and INTERSECT have two
    * branches.
    */
-  record SetOperation(SetKind kind, List<Query> branches, List<Variable> variables)
-      implements Rel {}
+  record SetOperation(SetKind kind, List<Query> branches, List<Variable> variables) implements Rel {
+    /** What each variable is in one branch. */
+    public Map<Variable, Term> columnsOf(Query branch) {
+      return IntStream.range(0, variables.size())
+          .boxed()
+          .collect(Collectors.toMap(variables::get, branch.outputs()::get));
+    }
+  }
 
   enum SetKind {
     UNION_ALL,

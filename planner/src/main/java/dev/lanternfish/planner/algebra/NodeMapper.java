@@ -52,6 +52,13 @@ record NodeMapper(
               expand.sets(),
               definitions.apply(expand.setIndex()));
       case Rel.Sort sort -> new Rel.Sort(input, orderings(sort.orderBy()), sort.presorted());
+      case Rel.FirstPassing first ->
+          new Rel.FirstPassing(
+              input,
+              terms.apply(first.condition()),
+              all(first.partitionBy(), terms),
+              orderings(first.orderBy()),
+              first.count());
       case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(

@@ -2,9 +2,7 @@ package dev.lanternfish.planner.algebra;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.Pace;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -157,6 +155,10 @@ public final class Rels {
     return nodes(rel).stream().flatMap(node -> terms(node).stream()).anyMatch(test);
   }
 
+  public static boolean hasCalls(Rel rel) {
+    return anyTerm(rel, Terms::hasCalls);
+  }
+
   /** The order that the relation's rows are sure to have. */
   public static List<Ordering> order(Rel rel) {
     return switch (rel) {
@@ -182,24 +184,6 @@ public final class Rels {
       case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
       default -> false;
     };
-  }
-
-  /** Whether two runs give the same rows. */
-  public static boolean isRepeatable(Rel rel) {
-    return !anyTerm(rel, Terms::isVolatile)
-        && nodes(rel).stream()
-            .noneMatch(
-                node ->
-                    node instanceof Rel.Limit
-                        || (node instanceof Rel.Window window
-                            && window.calls().stream().anyMatch(Rels::seesOrderOfTies)));
-  }
-
-  private static boolean seesOrderOfTies(Rel.WindowValue call) {
-    return Functions.goesByPosition(call.function())
-        || call.function().endsWith("_agg")
-        || call.function().endsWith("_value")
-        || call.frame().unit() == Window.Unit.ROWS;
   }
 
   public static boolean hasExactlyOneRow(Rel rel) {
@@ -229,14 +213,9 @@ public final class Rels {
     return assignments.isEmpty() ? input : new Rel.Compute(input, assignments);
   }
 
-  /** Adds each row's number within its partition. */
-  public static Rel numbered(
-      Rel input, List<Term> partitionBy, List<Ordering> order, Variable number) {
-    return new Rel.Window(
-        input,
-        partitionBy,
-        order,
-        List.of(new Rel.WindowValue(number, "row_number", List.of(), null, Rel.Frame.DEFAULT)));
+  /** A join like this one, of other sides. */
+  public static Rel.Join rejoin(Rel.Join join, Rel left, Rel right) {
+    return rejoin(join, left, right, List.of(join.condition()));
   }
 
   /** A join like this one, of other parts. */

@@ -100,8 +100,7 @@ public final class Terms {
         part ->
             part instanceof Term.ModelAnswer
                 || (part instanceof Term.Subquery subquery
-                    && (hasCalls(subquery.value())
-                        || Rels.anyTerm(subquery.query(), Terms::hasCalls))));
+                    && (hasCalls(subquery.value()) || Rels.hasCalls(subquery.query()))));
   }
 
   public static boolean hasSubquery(Term term) {

@@ -9,9 +9,10 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
@@ -106,7 +107,7 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
             variable -> keys.add(new Assignment(variable, requireNonNull(renamed.get(variable)))));
     Variable copy = new Variable("copy", SqlType.BIGINT);
     Rel numbered =
-        Rels.numbered(
+        RowNumbers.add(
             rows,
             keys.stream().limit(linking.size()).map(Assignment::value).toList(),
             List.of(),
@@ -126,7 +127,8 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
     tests.addAll(conditions.costly());
     Variable found =
         Objects.requireNonNullElseGet(join.mark(), () -> new Variable("found", SqlType.BOOLEAN));
-    Rel tested = AnyRow.passes(pairs, keys, Terms.substitute(Logic.and(tests), renamed), found);
+    Rel tested =
+        GatedCalls.anyPasses(pairs, keys, Terms.substitute(Logic.and(tests), renamed), found);
     return switch (join.kind()) {
       case SEMI -> new Deferred(new Rel.Filter(tested, found), left.values(), List.of());
       case ANTI -> left.over(new Rel.Filter(tested, Logic.not(found)));
@@ -171,7 +173,7 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
     Variable found = new Variable("found", SqlType.BOOLEAN);
     // With a key, no rows give no group, which spares a second read of the left side.
     return new Rel.Filter(
-        AnyRow.passes(
+        GatedCalls.anyPasses(
             Rels.filter(join.right(), conditions.cheap()),
             List.of(Assignment.of("any", Logic.TRUE)),
             Logic.and(conditions.costly()),

@@ -1,15 +1,12 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Map;
@@ -93,32 +90,15 @@ public final class DeferCalls {
             .over(Rels.filter(input.rel(), conditions.cheap()))
             .plus(Map.of(), conditions.costly());
       }
-      case Rel.Aggregate aggregate -> Deferred.of(aggregate(aggregate, input, demand));
+      case Rel.Aggregate aggregate ->
+          Deferred.of(new FirstOfEachGroup(input, demand, estimator).aggregate(aggregate));
+      case Rel.Window window ->
+          under(window, new FirstOfEachGroup(input, demand, estimator).forWindow(window));
       case Rel.Sort _ -> under(node, asks ? input.filtered() : input);
       case Rel.Generate _, Rel.Expand _ ->
           under(node, (asks ? input.filtered() : input).readyToRepeat());
       default -> under(node, input.filtered());
     };
-  }
-
-  /** DISTINCT needs only one row of each group to pass the model predicates. */
-  private Rel aggregate(Rel.Aggregate aggregate, Deferred input, Demand demand) {
-    List<Term> keys = Rels.terms(aggregate);
-    if (input.predicates().isEmpty()
-        || !aggregate.calls().isEmpty()
-        || keys.stream().anyMatch(key -> Terms.hasCalls(key) || Terms.needsItsGuard(key))) {
-      return Rels.withInput(aggregate, input.filtered().rel());
-    }
-    // Within a group, several predicates no longer find their own best order.
-    Estimate size = estimator.of(input.rel());
-    if (input.predicates().size() > 1
-        && !demand.limited()
-        && size.distinct(keys) * 2 > size.rows()) {
-      return Rels.withInput(aggregate, input.filtered().rel());
-    }
-    Variable found = new Variable("found", SqlType.BOOLEAN);
-    return new Rel.Filter(
-        AnyRow.passes(input.rel(), aggregate.keys(), Logic.and(input.predicates()), found), found);
   }
 
   private static Deferred under(Rel node, Deferred input) {

@@ -4,6 +4,7 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
@@ -16,30 +17,35 @@ import java.util.Set;
  * @param limited whether a LIMIT, or a client that stops reading, takes only some
  * @param sortedBy the variables of the first key of a sort that comes before that, if there is one
  * @param paces whether the nodes in between will let {@link PaceCalls} through
+ * @param condition that of a filter just above
  */
-record Demand(boolean limited, Set<Variable> sortedBy, boolean paces) {
-  static final Demand ALL = new Demand(false, Set.of(), false);
-  static final Demand READ_IN_PART = new Demand(true, Set.of(), false);
+record Demand(boolean limited, Set<Variable> sortedBy, boolean paces, Term condition) {
+  static final Demand ALL = new Demand(false, Set.of(), false, Logic.TRUE);
+  static final Demand READ_IN_PART = new Demand(true, Set.of(), false, Logic.TRUE);
 
   Demand below(Rel.Unary node) {
     return switch (node) {
-      case Rel.Limit limit when limit.count() != Limit.ALL -> new Demand(true, Set.of(), true);
+      case Rel.Limit limit when limit.count() != Limit.ALL ->
+          new Demand(true, Set.of(), true, Logic.TRUE);
       case Rel.Aggregate _ -> ALL;
       case Rel.Sort sort when !sort.orderBy().isEmpty() ->
-          new Demand(limited, Terms.variables(sort.orderBy().getFirst().value()), paces);
-      case Rel.Window window -> new Demand(limited, Set.copyOf(Rels.defined(window)), false);
+          new Demand(
+              limited, Terms.variables(sort.orderBy().getFirst().value()), paces, Logic.TRUE);
+      case Rel.Window window ->
+          new Demand(limited, Set.copyOf(Rels.defined(window)), false, Logic.TRUE);
       case Rel.Compute compute -> {
         Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
         List<Term> keys = sortedBy.stream().map(key -> definitions.getOrDefault(key, key)).toList();
-        yield new Demand(limited, Terms.variables(keys), paces);
+        yield new Demand(limited, Terms.variables(keys), paces, Logic.TRUE);
       }
-      default -> this;
+      case Rel.Filter filter -> new Demand(limited, sortedBy, paces, filter.condition());
+      default -> new Demand(limited, sortedBy, paces, Logic.TRUE);
     };
   }
 
   /** For an input of a join or a union. */
   Demand shared() {
-    return new Demand(limited, sortedBy, false);
+    return new Demand(limited, sortedBy, false, Logic.TRUE);
   }
 
   boolean canPace(Rel rel) {

@@ -53,7 +53,7 @@ public final class LiftCalls {
       answers.putAll(right.answers);
     }
     answers.keySet().removeIf(Terms::isVolatile);
-    return new Lifted(Rels.rejoin(join, left.rel, right.rel, List.of(join.condition())), answers);
+    return new Lifted(Rels.rejoin(join, left.rel, right.rel), answers);
   }
 
   private Lifted liftTerms(Rel.Unary node, Lifted input) {

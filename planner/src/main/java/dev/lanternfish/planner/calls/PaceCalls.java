@@ -8,7 +8,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
@@ -17,13 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Lets each LIMIT stop the calls below it. Calls just below it are told its count. Those further
- * down are paced by it, if the nodes in between can stream: filters, set-returning functions, and
- * joins whose other side can be held. A sort in between moves below the calls.
+ * down are paced by it, if the nodes in between can stream: filters, set-returning functions, joins
+ * whose other side can be held, and aggregates of sorted rows. A sort in between moves below the
+ * calls.
  */
-public record PaceCalls(Estimator estimator) {
+public final class PaceCalls {
   /** If more rows than this tie on the keys that could be sorted first, pacing only slows them. */
   private static final double MAX_TIES = 100;
 
@@ -43,16 +45,24 @@ public record PaceCalls(Estimator estimator) {
     }
   }
 
-  public Rel apply(Rel rel) {
+  private final Rel.Limit limit;
+  private final Estimator estimator;
+
+  private PaceCalls(Rel.Limit limit, Estimator estimator) {
+    this.limit = limit;
+    this.estimator = estimator;
+  }
+
+  public static Rel apply(Rel rel, Estimator estimator) {
     return Rels.rewrite(
         rel,
         node ->
             node instanceof Rel.Limit limit && limit.count() != Limit.ALL
-                ? Rels.withInput(limit, below(limit))
+                ? Rels.withInput(limit, new PaceCalls(limit, estimator).input())
                 : node);
   }
 
-  private Rel below(Rel.Limit limit) {
+  private Rel input() {
     return limit.input() instanceof Rel.Calls calls
         ? new Rel.Calls(pacedOrAsIs(calls.input()), calls.steps(), limit.rowsRead(), Pace.NONE)
         : pacedOrAsIs(limit.input());
@@ -81,11 +91,7 @@ public record PaceCalls(Estimator estimator) {
               .or(
                   () ->
                       join.kind() == JoinKind.INNER
-                          ? throughLeft(
-                              Rels.rejoin(
-                                  join, join.right(), join.left(), List.of(join.condition())),
-                              order,
-                              pace)
+                          ? throughLeft(Rels.rejoin(join, join.right(), join.left()), order, pace)
                           : Optional.empty());
       case Rel.Calls calls ->
           knownIn(calls.input(), order)
@@ -94,7 +100,11 @@ public record PaceCalls(Estimator estimator) {
                       pace(calls.input(), known, pace)
                           .orElseGet(() -> sorted(calls.input(), known)))
               .map(input -> input.under(paced(calls, pace)));
-      default -> AnyRow.of(rel).flatMap(any -> throughGroups(any, order));
+      case Rel.Aggregate aggregate ->
+          GatedCalls.of(aggregate)
+              .map(any -> throughFirstMatch(aggregate, any.calls(), order))
+              .orElseGet(() -> throughGroups(aggregate, order));
+      default -> Optional.empty();
     };
   }
 
@@ -122,21 +132,41 @@ public record PaceCalls(Estimator estimator) {
         .flatMap(known -> pace(join.left(), known, drops ? Pace.AHEAD : pace))
         .map(
             left -> {
-              Rel joined = Rels.rejoin(join, left.rel, join.right(), List.of(join.condition()));
+              Rel joined = Rels.rejoin(join, left.rel, join.right());
               return new Paced(
                   order.isEmpty() ? joined : new Rel.Sort(joined, left.order, left.order.size()),
                   left.order);
             });
   }
 
-  private Optional<Paced> throughGroups(AnyRow any, List<Ordering> order) {
-    Rel rows = any.calls().input();
-    return knownIn(rows, substitute(order, any.aggregate().keys()))
+  /** Sorts the rows into their groups, if the LIMIT is expected to leave out most of those. */
+  private Optional<Paced> throughGroups(Rel.Aggregate aggregate, List<Ordering> order) {
+    List<Ordering> ofGroups = known(aggregate.input(), substitute(order, aggregate.keys()));
+    if (aggregate.keys().isEmpty()
+        || ofGroups.size() < order.size()
+        || estimator.of(aggregate).rows() / 2 < limit.rowsRead()) {
+      return Optional.empty();
+    }
+    List<Ordering> ofRows =
+        Stream.concat(
+                ofGroups.stream(),
+                aggregate.keys().stream().map(key -> Ordering.ascending(key.value())))
+            .distinct()
+            .toList();
+    return pace(aggregate.input(), ofRows, Pace.AHEAD)
+        .filter(rows -> rows.order.size() == ofRows.size())
+        .map(rows -> new Paced(Rels.withInput(aggregate, rows.rel), order));
+  }
+
+  private Optional<Paced> throughFirstMatch(
+      Rel.Aggregate aggregate, Rel.Calls calls, List<Ordering> order) {
+    Rel rows = calls.input();
+    return knownIn(rows, substitute(order, aggregate.keys()))
         .map(
             known ->
                 sorted(rows, known)
-                    .under(paced(any.calls(), Pace.AHEAD))
-                    .under(any.aggregate())
+                    .under(paced(calls, Pace.AHEAD))
+                    .under(aggregate)
                     .orderedAs(order));
   }
 
@@ -156,17 +186,21 @@ public record PaceCalls(Estimator estimator) {
         .toList();
   }
 
-  /** The first keys of the order that a relation can be sorted by, unless they are too few. */
-  private Optional<List<Ordering>> knownIn(Rel rel, List<Ordering> order) {
+  /** The first keys of the order that a relation can be sorted by. */
+  private static List<Ordering> known(Rel rel, List<Ordering> order) {
     Set<Variable> variables = Rels.variables(rel);
-    List<Ordering> known =
-        order.stream()
-            .takeWhile(
-                key ->
-                    variables.containsAll(Terms.variables(key.value()))
-                        && !Terms.isVolatile(key.value())
-                        && !Terms.needsItsGuard(key.value()))
-            .toList();
+    return order.stream()
+        .takeWhile(
+            key ->
+                variables.containsAll(Terms.variables(key.value()))
+                    && !Terms.isVolatile(key.value())
+                    && !Terms.needsItsGuard(key.value()))
+        .toList();
+  }
+
+  /** The same, unless they leave too many ties. */
+  private Optional<List<Ordering>> knownIn(Rel rel, List<Ordering> order) {
+    List<Ordering> known = known(rel, order);
     if (known.size() == order.size()) {
       return Optional.of(known);
     }

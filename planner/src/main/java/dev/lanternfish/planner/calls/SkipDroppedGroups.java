@@ -11,6 +11,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SkipDroppedGroups {
   /** A first run can hold those made for other aggregates, so each further one may double it. */
-  private static final int MAX_COPIED_NODES = 200;
+  static final int MAX_COPIED_NODES = 200;
 
   /** From the root down to the node that groups. */
   private final List<Rel> path;
@@ -47,7 +48,7 @@ public final class SkipDroppedGroups {
     this.grouping = grouping;
     List<Term> above;
     if (grouping instanceof Rel.Aggregate aggregate) {
-      keys = aggregate.keys().stream().map(Assignment::value).toList();
+      keys = aggregate.keyValues();
       above = aggregate.keys().stream().<Term>map(Assignment::variable).toList();
     } else {
       keys = ((Rel.Window) grouping).partitionBy();
@@ -60,8 +61,8 @@ public final class SkipDroppedGroups {
     Rel result = rel;
     for (Rel node : Rels.nodes(rel)) {
       if ((node instanceof Rel.Aggregate || node instanceof Rel.Window)
-          && Rels.anyTerm(node, Terms::hasCalls)
-          && Rels.anyTerm(PruneUnused.apply(node, Rels.defined(node)), Terms::hasCalls)) {
+          && Rels.hasCalls(node)
+          && Rels.hasCalls(PruneUnused.apply(node, Rels.defined(node)))) {
         List<Rel> path = pathTo(Rels.defined(node), result);
         result = new SkipDroppedGroups(path, (Rel.Unary) path.getLast()).rewrite();
       }
@@ -178,8 +179,8 @@ public final class SkipDroppedGroups {
   /** Whether a second run can tell without a call which rows these are, and in what order. */
   private boolean needsNoModel(Rel rows) {
     Rel run = keysOf(rows);
-    return !Rels.anyTerm(run, Terms::hasCalls)
-        && Rels.isRepeatable(run)
+    return !Rels.hasCalls(run)
+        && Ties.isRepeatable(run)
         && Rels.nodes(run).size() <= MAX_COPIED_NODES;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
@@ -8,17 +9,33 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
+import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Where answers are aggregated and the groups are then joined by their keys, asks only about the
  * groups that have a partner. Those calls cannot wait for the join, so the other side is read a
- * second time, for a semi-join below the aggregate. Partitions of a window are groups too.
+ * second time, for a semi-join below the aggregate. Partitions of a window are groups too. Where
+ * the keys say nothing about the groups, the calls still wait for any partner to exist.
  */
 public final class SkipUnjoinedGroups {
-  private SkipUnjoinedGroups() {}
+  /** The other side, with only the columns of its keys. */
+  private final Rel partners;
+
+  private SkipUnjoinedGroups(Rel partners) {
+    this.partners = partners;
+  }
+
+  /** A join's sides: the one whose groups may be skipped, and the other. */
+  private record Sides(Rel grouped, Rel other) {
+    Sides swapped() {
+      return new Sides(other, grouped);
+    }
+  }
 
   public static Rel apply(Rel rel) {
     return Rels.rewrite(
@@ -32,77 +49,122 @@ public final class SkipUnjoinedGroups {
     List<Term> conjuncts =
         Logic.conjuncts(join.condition()).stream()
             .filter(conjunct -> join.kind() != JoinKind.MARK || Logic.isTwoValued(conjunct))
+            .filter(conjunct -> !Terms.hasCalls(conjunct) && !Terms.needsItsGuard(conjunct))
             .toList();
-    boolean needsEveryLeftRow = join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI;
-    Rel left = needsEveryLeftRow ? join.left() : reduce(join.left(), join.right(), conjuncts);
-    return Rels.rejoin(
-        join, left, reduce(join.right(), join.left(), conjuncts), List.of(join.condition()));
+    Sides sides = reduce(new Sides(join.right(), join.left()), conjuncts).swapped();
+    if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
+      sides = reduce(sides, conjuncts);
+    }
+    return Rels.rejoin(join, sides.grouped, sides.other);
   }
 
-  private static Rel reduce(Rel side, Rel other, List<Term> conjuncts) {
-    if (!Rels.anyTerm(side, Terms::hasCalls)
-        || Rels.anyTerm(other, Terms::hasCalls)
-        || !Rels.isRepeatable(other)) {
-      return side;
+  private static Sides reduce(Sides sides, List<Term> conjuncts) {
+    if (!Rels.hasCalls(sides.grouped)) {
+      return sides;
     }
+    Set<Variable> own = Rels.variables(sides.grouped);
+    Set<Variable> others = Rels.variables(sides.other);
     List<Equality> keys =
         conjuncts.stream()
-            .filter(conjunct -> !Terms.hasCalls(conjunct) && !Terms.needsItsGuard(conjunct))
-            .flatMap(
-                conjunct ->
-                    Equality.between(conjunct, Rels.variables(side), Rels.variables(other))
-                        .stream())
+            .flatMap(conjunct -> Equality.between(conjunct, own, others).stream())
             .toList();
-    return restrict(side, keys, other, false);
+    List<Term> hasKeys =
+        keys.stream()
+            .filter(key -> !key.nullsEqual())
+            .map(key -> Logic.not(Logic.isNull(key.right())))
+            .toList();
+    // Sorting by every column must not cost calls.
+    Rel other = Rels.hasCalls(sides.other) ? sides.other : Ties.broken(sides.other);
+    Rel partners =
+        PruneUnused.apply(
+            Rels.filter(other, hasKeys),
+            Terms.variables(keys.stream().map(Equality::right).toList()));
+    if (Rels.hasCalls(partners)
+        || !(Rels.hasCalls(other) ? Ties.isRepeatable(partners) : Ties.canBeBroken(partners))
+        || Rels.nodes(partners).size() > SkipDroppedGroups.MAX_COPIED_NODES) {
+      return sides;
+    }
+    Rel reduced = new SkipUnjoinedGroups(partners).restrict(sides.grouped, keys);
+    return reduced.equals(sides.grouped) ? sides : new Sides(reduced, other);
   }
 
-  /**
-   * Takes the keys down as far as there are calls below. {@code grouped} is whether a node above
-   * needs whole groups.
-   */
-  private static Rel restrict(Rel rel, List<Equality> keys, Rel other, boolean grouped) {
-    if (keys.isEmpty()) {
+  /** Takes the keys down as far as there are calls below. */
+  private Rel restrict(Rel rel, List<Equality> keys) {
+    if (!Rels.hasCalls(rel)) {
       return rel;
     }
-    List<Equality> lowered = Rels.anyTerm(rel, Terms::hasCalls) ? lower(rel, keys) : List.of();
-    if (!lowered.isEmpty()) {
-      boolean groups = grouped || rel instanceof Rel.Aggregate || rel instanceof Rel.Window;
-      return Rels.mapInputs(rel, input -> restrict(input, lowered, other, groups));
-    }
-    if (!grouped) {
-      return rel;
-    }
+    return switch (rel) {
+      case Rel.Scan _, Rel.Rows _, Rel.Limit _ -> rel;
+      case Rel.Join join ->
+          Rels.rejoin(
+              join,
+              restrict(
+                  join.left(), join.kind() == JoinKind.FULL ? List.of() : over(join.left(), keys)),
+              restrict(
+                  join.right(),
+                  join.kind() == JoinKind.INNER ? over(join.right(), keys) : List.of()));
+      case Rel.SetOperation union ->
+          new Rel.SetOperation(
+              union.kind(),
+              union.branches().stream()
+                  .map(
+                      branch ->
+                          new Query(
+                              restrict(branch.rel(), substitute(keys, union.columnsOf(branch))),
+                              branch.outputs()))
+                  .toList(),
+              union.variables());
+      case Rel.Unary node -> {
+        List<Equality> lowered = lower(node, keys);
+        Rel input = restrict(node.input(), lowered);
+        boolean groups = node instanceof Rel.Aggregate || node instanceof Rel.Window;
+        boolean helps =
+            !lowered.isEmpty() || (input.equals(node.input()) && !Rels.hasExactlyOneRow(partners));
+        yield Rels.withInput(node, groups && helps ? semiJoin(input, lowered) : input);
+      }
+    };
+  }
+
+  private Rel semiJoin(Rel rows, List<Equality> keys) {
     Map<Variable, Variable> renamed = new HashMap<>();
-    Rel partners = Rels.copy(other, renamed);
+    Rel copy = Rels.copy(partners, renamed);
     return new Rel.Join(
         JoinKind.SEMI,
-        rel,
-        partners,
+        rows,
+        keys.isEmpty() ? new Rel.Limit(copy, 0, 1) : copy,
         Terms.substitute(Logic.and(keys.stream().map(Equality::toTerm).toList()), renamed));
   }
 
   /** Those of the keys that select the same rows when they are tested below the node. */
-  private static List<Equality> lower(Rel node, List<Equality> keys) {
-    Map<Variable, Term> definitions =
-        Terms.definitions(node instanceof Rel.Aggregate aggregate ? aggregate.keys() : List.of());
+  private static List<Equality> lower(Rel.Unary node, List<Equality> keys) {
+    return over(
+        node.input(),
+        switch (node) {
+          case Rel.Aggregate aggregate -> substitute(keys, Terms.definitions(aggregate.keys()));
+          case Rel.Window window ->
+              keys.stream()
+                  .filter(key -> window.partitionBy().containsAll(Terms.variables(key.left())))
+                  .toList();
+          default -> keys;
+        });
+  }
+
+  private static List<Equality> substitute(List<Equality> keys, Map<Variable, Term> definitions) {
     return keys.stream()
-        .filter(
-            key ->
-                switch (node) {
-                  case Rel.Window window ->
-                      window.partitionBy().containsAll(Terms.variables(key.left()));
-                  case Rel.Aggregate _, Rel.Compute _, Rel.Filter _ -> true;
-                  default -> false;
-                })
         .map(
             key ->
                 new Equality(
                     Terms.substitute(key.left(), definitions), key.right(), key.nullsEqual()))
         .filter(
             key ->
-                !Terms.uses(key.left(), Rels.defined(node))
-                    && !Terms.hasCalls(key.left())
-                    && !Terms.isVolatile(key.left()))
+                !Terms.hasCalls(key.left())
+                    && !Terms.isVolatile(key.left())
+                    && !Terms.needsItsGuard(key.left()))
         .toList();
+  }
+
+  private static List<Equality> over(Rel rel, List<Equality> keys) {
+    Set<Variable> variables = Rels.variables(rel);
+    return keys.stream().filter(key -> variables.containsAll(Terms.variables(key.left()))).toList();
   }
 }

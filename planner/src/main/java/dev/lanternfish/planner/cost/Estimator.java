@@ -2,6 +2,7 @@ package dev.lanternfish.planner.cost;
 
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
@@ -12,6 +13,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -52,6 +54,8 @@ public final class Estimator {
     return switch (rel) {
       case Rel.Scan scan -> ofScan(scan, Logic.TRUE);
       case Rel.Rows rows -> new Estimate(rows.rows().size(), Map.of());
+      case Rel.Filter filter when filter.input() instanceof Rel.Window window ->
+          firstOfEach(window, filter.condition());
       case Rel.Filter filter ->
           filtered(
               filter.input() instanceof Rel.Scan scan
@@ -72,6 +76,11 @@ public final class Estimator {
                   of(generate.input()).rows() * generatedRows(generate.functions().getFirst()));
       case Rel.SetOperation union -> ofUnion(union);
       case Rel.Calls calls -> ofCalls(calls);
+      case Rel.FirstPassing first -> {
+        Estimate passing = filtered(of(first.input()), first.condition());
+        yield passing.withRows(
+            Math.min(passing.rows(), passing.distinct(first.partitionBy()) * first.count()));
+      }
       case Rel.Sort sort -> of(sort.input());
       case Rel.Window window -> of(window.input());
     };
@@ -144,6 +153,14 @@ public final class Estimator {
         Math.max(input.rows() * Selectivity.of(condition, input), Math.min(input.rows(), 1)));
   }
 
+  private Estimate firstOfEach(Rel.Window window, Term condition) {
+    Estimate input = of(window);
+    long highest = RowNumbers.highestKept(window, condition);
+    return highest == Limit.ALL
+        ? filtered(input, condition)
+        : input.withRows(Math.min(input.rows(), input.distinct(window.partitionBy()) * highest));
+  }
+
   private static Estimate assigned(Estimate input, List<Assignment> assignments) {
     Map<Variable, Estimate.Values> added = new HashMap<>();
     assignments.forEach(
@@ -160,10 +177,7 @@ public final class Estimator {
 
   private Estimate ofAggregate(Rel.Aggregate aggregate) {
     Estimate input = of(aggregate.input());
-    double groups =
-        aggregate.keys().isEmpty()
-            ? 1
-            : input.distinct(aggregate.keys().stream().map(Assignment::value).toList());
+    double groups = aggregate.keys().isEmpty() ? 1 : input.distinct(aggregate.keyValues());
     Map<Variable, Estimate.Values> columns = new HashMap<>();
     aggregate.keys().forEach(key -> columns.put(key.variable(), input.of(key.value())));
     for (Rel.AggregateValue call : aggregate.calls()) {

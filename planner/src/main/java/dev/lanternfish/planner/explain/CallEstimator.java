@@ -5,7 +5,7 @@ import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
@@ -65,12 +65,12 @@ public final class CallEstimator {
         }
       }
     }
-    AnyRow any = AnyRow.of(rel).orElse(null);
-    Rel.Calls calls = any != null ? any.calls() : rel instanceof Rel.Calls own ? own : null;
+    GatedCalls gated = GatedCalls.of(rel).orElse(null);
+    Rel.Calls calls = gated != null ? gated.calls() : rel instanceof Rel.Calls own ? own : null;
     if (calls != null) {
       boolean stopped = calls.limit() != Limit.ALL || calls.pace() != Pace.NONE;
-      double share = (stopped ? limitShare : 1) * (any == null ? 1 : shareUntilMatch(any));
-      add(calls, share, any == null ? neededBy : Map.of(), rowsNeededBy);
+      double share = (stopped ? limitShare : 1) * (gated == null ? 1 : shareUntilMatch(gated));
+      add(calls, share, gated == null ? neededBy : Map.of(), rowsNeededBy);
     }
     double shareBelow =
         rel instanceof Rel.Limit limit
@@ -84,12 +84,12 @@ public final class CallEstimator {
         .forEach(input -> visit(input, neededBy, below, shareBelow));
   }
 
-  /** The share of a group's rows that come up to its first match. */
-  private double shareUntilMatch(AnyRow any) {
-    Estimate rows = estimator.of(any.calls());
-    double size = Math.max(1, rows.rows() / Math.max(1, estimator.of(any.aggregate()).rows()));
-    double passing = Math.clamp(Selectivity.of(any.test(), rows), 1e-9, 1);
-    return (1 - Math.pow(1 - passing, size)) / passing / size;
+  /** The share of a group's rows that come before enough have passed. */
+  private double shareUntilMatch(GatedCalls gated) {
+    Estimate rows = estimator.of(gated.calls());
+    double size = Math.max(1, rows.rows() / Math.max(1, rows.distinct(gated.keys())));
+    double passing = Math.clamp(Selectivity.of(gated.test(), rows), 1e-9, 1);
+    return Math.min(1, gated.count() * (1 - Math.pow(1 - passing, size)) / passing / size);
   }
 
   private void add(

@@ -6,6 +6,7 @@ import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.FirstRows;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.GroupingSets;
@@ -69,6 +70,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
                       ", already in order by ",
                       in.order(sort.keys().subList(0, sort.presorted()))));
       case GroupGate gate -> List.of("Gate by " + in.columns(gate.keys()));
+      case FirstRows first -> List.of("FirstRows until " + first.count() + " of a group pass");
       case FirstMatch match -> List.of("FirstMatch" + manner(match.keepOrder(), match.pace()));
       case TopK top -> List.of("Top " + top.count() + " by " + in.order(top.keys()));
       case Aggregate aggregate -> List.of(aggregate(aggregate, in));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record AggregatePlanner(FlowBuilder flows) {
   Flow aggregate(Rel.Aggregate aggregate, Flow input) {
     Operands operands = flows.operands(input, Set.of(), Rels.terms(aggregate));
-    List<Term> keys = aggregate.keys().stream().map(Assignment::value).toList();
+    List<Term> keys = aggregate.keyValues();
     List<Variable> results = Rels.defined(aggregate);
     boolean splits = aggregate.calls().stream().allMatch(call -> stateType(call) != null);
     if (operands.flow().keepsTogether(operands.variables(keys)) || !splits) {
@@ -39,7 +39,7 @@ record AggregatePlanner(FlowBuilder flows) {
       return flows
           .then(grouped, single, results)
           .withAliases(operands.aliases(aggregate.keys()))
-          .withOrder(false);
+          .withOrder(single.isPaced());
     }
     List<AggregateCall> calls = calls(aggregate, operands);
     Flow partial =

@@ -1,9 +1,9 @@
 package dev.lanternfish.planner.physical;
 
-import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.FirstRows;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -15,12 +15,12 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -59,47 +59,65 @@ record CallPlanner(FlowBuilder flows) {
   }
 
   /**
-   * Sorts the rows into their groups, and then by their other columns, so that every run asks about
-   * the same ones.
-   *
    * @param order of the groups, over their keys
    */
-  Flow firstMatch(AnyRow any, List<Ordering> order, Flow input) {
+  Flow firstMatch(GatedCalls any, List<Ordering> order, Flow input) {
+    Rel.Aggregate aggregate = (Rel.Aggregate) any.node();
     Pace pace = any.calls().pace();
-    Set<Term> sortedBy = new LinkedHashSet<>(any.keys());
-    sortedBy.addAll(input.columns());
-    List<Ordering> total =
-        Stream.concat(order.stream(), sortedBy.stream().map(Ordering::ascending)).toList();
-    Operands operands =
-        flows.operands(
-            input, Set.copyOf(input.columns()), total.stream().map(Ordering::value).toList());
-    List<SortKey> keys = distinctColumns(operands.sortKeys(total));
-    Flow rows =
-        pace == Pace.NONE
-            ? flows.groupBy(operands.flow(), operands.variables(any.keys()))
-            : operands.flow();
-    Flow sorted = flows.then(rows, new Sort(rows.node(), keys), rows.columns());
-    Flow grouped = (pace == Pace.NONE ? sorted : flows.merge(sorted, keys)).withOrder(false);
-
-    Variable group = new Variable("group", SqlType.BIGINT);
-    Flow gated =
-        flows.extend(
-            grouped, new GroupGate(grouped.node(), operands.columns(any.keys())), List.of(group));
-    Rel.Calls calls = new Rel.Calls(any.calls().input(), any.calls().steps(), Limit.ALL, Pace.NONE);
-    Flow tested =
-        flows.project(
-            flows.compute(
-                calls(calls, gated),
-                Sets.union(Set.of(group), Terms.variables(any.test())),
-                List.of()),
-            List.of(new Assignment(group, group), Assignment.of("passes", any.test())));
+    Operands gated = gate(any, order, input);
+    Flow tested = test(any, gated.flow(), Set.of());
     return flows
         .then(
-            tested,
-            new FirstMatch(tested.node(), !order.isEmpty(), pace),
-            Rels.defined(any.aggregate()))
-        .withAliases(operands.aliases(any.aggregate().keys()))
+            tested, new FirstMatch(tested.node(), !order.isEmpty(), pace), Rels.defined(aggregate))
+        .withAliases(gated.aliases(aggregate.keys()))
         .withOrder(!order.isEmpty());
+  }
+
+  Flow firstPassing(GatedCalls first, Flow input, Set<Variable> needed) {
+    Flow tested = test(first, gate(first, List.of(), input).flow(), needed);
+    Flow rows = flows.then(tested, new FirstRows(tested.node(), first.count()), tested.columns());
+    return flows.filter(rows, rows.columns().get(1));
+  }
+
+  /**
+   * Rows that would tie are sorted by their other columns, so every run asks about the same ones.
+   */
+  private Operands gate(GatedCalls gated, List<Ordering> ofGroups, Flow input) {
+    List<Term> keys = gated.keys();
+    boolean oneTask = keys.isEmpty() || gated.calls().pace() != Pace.NONE;
+    List<Ordering> order = new ArrayList<>(ofGroups);
+    keys.forEach(key -> order.add(Ordering.ascending(key)));
+    order.addAll(gated.inGroup());
+    input.columns().forEach(column -> order.add(Ordering.ascending(column)));
+    Operands operands =
+        flows.operands(
+            input, Set.copyOf(input.columns()), order.stream().map(Ordering::value).toList());
+    List<SortKey> sortKeys = distinctColumns(operands.sortKeys(order));
+    Flow rows =
+        oneTask ? operands.flow() : flows.groupBy(operands.flow(), operands.variables(keys));
+    Flow sorted = flows.then(rows, new Sort(rows.node(), sortKeys), rows.columns());
+    Flow grouped = (oneTask ? flows.merge(sorted, sortKeys) : sorted).withOrder(false);
+    return new Operands(
+        flows.extend(
+            grouped,
+            new GroupGate(grouped.node(), operands.columns(keys)),
+            List.of(new Variable("group", SqlType.BIGINT))),
+        operands.variables());
+  }
+
+  /** The group's number, the test, and the needed columns. The gate does all the pacing. */
+  private Flow test(GatedCalls gated, Flow rows, Set<Variable> needed) {
+    Rel.Calls calls = gated.calls();
+    Variable group = rows.columns().getLast();
+    Flow asked = calls(new Rel.Calls(calls.input(), calls.steps(), Limit.ALL, Pace.NONE), rows);
+    List<Assignment> outputs =
+        new ArrayList<>(
+            List.of(new Assignment(group, group), Assignment.of("passes", gated.test())));
+    asked.columns().stream()
+        .filter(needed::contains)
+        .forEach(column -> outputs.add(new Assignment(column, column)));
+    Set<Variable> carried = Terms.variables(Terms.definitions(outputs).values());
+    return flows.project(flows.compute(asked, carried, List.of()), outputs);
   }
 
   private static List<SortKey> distinctColumns(List<SortKey> keys) {

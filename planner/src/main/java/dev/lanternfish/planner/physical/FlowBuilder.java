@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.physical;
 
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.ModelCall;
@@ -43,6 +44,10 @@ final class FlowBuilder {
   /** Adds a node that puts these variables after its input's. */
   Flow extend(Flow input, PlanNode node, List<Variable> added) {
     return then(input, node, Stream.concat(input.columns().stream(), added.stream()).toList());
+  }
+
+  Flow filter(Flow input, Term condition) {
+    return then(input, new Filter(input.node(), input.expr(condition)), input.columns());
   }
 
   Flow project(Flow input, List<Assignment> outputs) {

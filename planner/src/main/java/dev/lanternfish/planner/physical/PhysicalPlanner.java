@@ -2,7 +2,6 @@ package dev.lanternfish.planner.physical;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Generate;
@@ -20,12 +19,11 @@ import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.AnyRow;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -98,7 +96,7 @@ public final class PhysicalPlanner {
           case Rel.Scan scan -> scan(scan, Logic.TRUE);
           case Rel.Rows rows -> values(rows);
           case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->
-              filter(scan(scan, filter.condition()), filter);
+              flows.filter(scan(scan, filter.condition()), filter.condition());
           case Rel.Limit limit
               when limit.input() instanceof Rel.Sort sort && sort.presorted() == 0 ->
               limit(
@@ -116,8 +114,8 @@ public final class PhysicalPlanner {
                   join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
           case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
               sortJoined(sort, join, below);
-          case Rel.Aggregate _ when AnyRow.of(rel).orElse(null) instanceof AnyRow any ->
-              firstMatch(any);
+          case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
+              gated(gated, needed);
           case Rel.SetOperation union -> union(union);
           case Rel.Unary unary -> {
             boolean readInPartBelow =
@@ -137,7 +135,8 @@ public final class PhysicalPlanner {
 
   private Flow over(Flow input, Rel.Unary node, Set<Variable> needed, boolean readInPart) {
     return switch (node) {
-      case Rel.Filter filter -> filter(input, filter);
+      case Rel.Filter filter -> flows.filter(input, filter.condition());
+      case Rel.FirstPassing answered -> flows.filter(input, answered.condition());
       case Rel.Compute compute -> flows.compute(input, needed, compute.assignments());
       case Rel.Aggregate aggregate -> aggregates.aggregate(aggregate, input);
       case Rel.Expand expand -> aggregates.expand(expand, input, needed);
@@ -192,11 +191,6 @@ public final class PhysicalPlanner {
         List.of());
   }
 
-  private Flow filter(Flow input, Rel.Filter filter) {
-    return flows.then(
-        input, new Filter(input.node(), input.expr(filter.condition())), input.columns());
-  }
-
   private Flow first(Flow input, long rows) {
     return rows == Limit.ALL
         ? input
@@ -235,14 +229,17 @@ public final class PhysicalPlanner {
         .withOrder(true);
   }
 
-  /** A sort below paced calls gives the order in which the groups are wanted. */
-  private Flow firstMatch(AnyRow any) {
-    Rel rows = any.calls().input();
-    List<Ordering> order = rows instanceof Rel.Sort sort ? sort.orderBy() : List.of();
-    Set<Variable> needed = Terms.variables(Rels.terms(any.aggregate()));
-    needed.addAll(Terms.variables(Rels.terms(any.calls())));
-    return callPlanner.firstMatch(
-        any, order, plan(rows instanceof Rel.Sort sort ? sort.input() : rows, needed, false));
+  /** A sort below the calls gives the order in which a LIMIT wants the groups. */
+  private Flow gated(GatedCalls gated, Set<Variable> needed) {
+    Set<Variable> below = Terms.variables(Rels.terms(gated.node()));
+    below.addAll(Terms.variables(Rels.terms(gated.calls())));
+    Rel rows = gated.calls().input();
+    if (gated.node() instanceof Rel.FirstPassing) {
+      return callPlanner.firstPassing(gated, plan(rows, Sets.union(below, needed), false), needed);
+    }
+    return rows instanceof Rel.Sort sort
+        ? callPlanner.firstMatch(gated, sort.orderBy(), plan(sort.input(), below, false))
+        : callPlanner.firstMatch(gated, List.of(), plan(rows, below, false));
   }
 
   private Flow generate(Rel.Generate generate, Flow input) {

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 final class Implications {
   private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
   private static final Set<String> NULL_ON_NULL =
-      Sets.union(COMPARISONS, Set.of("+", "-", "*", "/", "~~", "~~*", "!~~", "!~~*"));
+      Sets.union(COMPARISONS, Set.of("+", "-", "*", "/", "%", "~~", "~~*", "!~~", "!~~*"));
 
   private Implications() {}
 

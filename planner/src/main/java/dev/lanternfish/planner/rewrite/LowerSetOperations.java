@@ -9,8 +9,10 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,13 +39,17 @@ public final class LowerSetOperations {
     if (set.kind() == Rel.SetKind.UNION) {
       return new Rel.Aggregate(unionAll(set.branches(), columns), keys, List.of());
     }
+    Query first = set.branches().get(0);
+    Query second = set.branches().get(1);
+    boolean intersects =
+        set.kind() == Rel.SetKind.INTERSECT || set.kind() == Rel.SetKind.INTERSECT_ALL;
     Variable fromLeft = new Variable("from_left", SqlType.BOOLEAN);
     columns.add(fromLeft);
     Rel both =
         unionAll(
             List.of(
-                flagged(set.branches().get(0), Logic.TRUE),
-                flagged(set.branches().get(1), Logic.FALSE)),
+                flagged(intersects ? among(first, second) : first, Logic.TRUE),
+                flagged(among(second, first), Logic.FALSE)),
             columns);
     Variable left = new Variable("left_rows", SqlType.BIGINT);
     Variable right = new Variable("right_rows", SqlType.BIGINT);
@@ -86,6 +92,32 @@ public final class LowerSetOperations {
       }
     }
     return new Rel.SetOperation(Rel.SetKind.UNION_ALL, flat, variables);
+  }
+
+  /** A branch that calls a model, without the rows that the other one lacks and so makes moot. */
+  private static Query among(Query branch, Query other) {
+    List<Term> same =
+        IntStream.range(0, branch.outputs().size())
+            .mapToObj(i -> Logic.notDistinct(branch.outputs().get(i), other.outputs().get(i)))
+            .filter(test -> !Terms.hasCalls(test))
+            .toList();
+    Rel partners = Rels.filter(other.rel(), same);
+    boolean pays =
+        !same.isEmpty()
+            && Rels.hasCalls(branch.rel())
+            && !Rels.anyTerm(
+                partners,
+                term ->
+                    Terms.hasCalls(term) || Terms.hasSubquery(term) || Terms.needsItsGuard(term))
+            && Ties.isRepeatable(partners)
+            && Rels.free(other.rel()).isEmpty();
+    return pays
+        ? new Query(
+            new Rel.Filter(
+                branch.rel(),
+                new Term.Subquery(Term.Subquery.Kind.ANY, other.rel(), Logic.and(same))),
+            branch.outputs())
+        : branch;
   }
 
   private static Query flagged(Query branch, Term flag) {

@@ -171,7 +171,7 @@ public final class OrderJoins {
         && inner.kind() == JoinKind.INNER
         && !isCostly(semi.condition())
         && !Terms.isAnchored(semi.condition())
-        && !Rels.anyTerm(semi.right(), Terms::hasCalls)) {
+        && !Rels.hasCalls(semi.right())) {
       List<Term> condition = List.of(inner.condition());
       if (!Terms.uses(semi.condition(), Rels.variables(inner.right()))
           && isNoLarger(inner.left(), inner)) {
@@ -182,7 +182,7 @@ public final class OrderJoins {
         return Rels.rejoin(inner, inner.left(), sink(semi, inner.right()), condition);
       }
     }
-    return Rels.rejoin(semi, rows, semi.right(), List.of(semi.condition()));
+    return Rels.rejoin(semi, rows, semi.right());
   }
 
   private boolean isNoLarger(Rel side, Rel join) {

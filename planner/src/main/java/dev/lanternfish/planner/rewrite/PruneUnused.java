@@ -89,7 +89,7 @@ public final class PruneUnused {
   private static Rel pruneSides(Rel.Join join, Set<Variable> needed) {
     Rel right = prune(join.right(), needed, false);
     Rel left = prune(join.left(), with(needed, Rels.free(right)), false);
-    return Rels.rejoin(join, left, right, List.of(join.condition()));
+    return Rels.rejoin(join, left, right);
   }
 
   private static boolean addsNothing(Rel.Join join, Set<Variable> needed) {

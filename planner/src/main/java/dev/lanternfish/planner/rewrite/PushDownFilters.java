@@ -11,7 +11,6 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,8 @@ public final class PushDownFilters {
               conjuncts,
               List.of(),
               conjunct -> window.partitionBy().containsAll(Terms.variables(conjunct)));
-      case Rel.Limit limit -> through(limit, conjuncts, List.of(), _ -> false);
+      case Rel.Limit _, Rel.FirstPassing _ ->
+          through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
       case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
       case Rel.Scan _, Rel.Rows _ -> Rels.filter(rel, conjuncts);
     };
@@ -86,10 +86,7 @@ public final class PushDownFilters {
   private static Rel intoBranches(Rel.SetOperation union, List<Term> conjuncts) {
     List<Query> branches = new ArrayList<>();
     for (Query branch : union.branches()) {
-      Map<Variable, Term> outputs = new HashMap<>();
-      for (int i = 0; i < union.variables().size(); i++) {
-        outputs.put(union.variables().get(i), branch.outputs().get(i));
-      }
+      Map<Variable, Term> outputs = union.columnsOf(branch);
       branches.add(
           new Query(
               push(
@@ -104,7 +101,7 @@ public final class PushDownFilters {
     Set<Variable> added = Sets.difference(Rels.variables(join), Rels.variables(join.left()));
     Rel left = push(join.left(), where(conjuncts, conjunct -> !Terms.uses(conjunct, added)));
     return Rels.filter(
-        Rels.rejoin(join, left, apply(join.right()), List.of(join.condition())),
+        Rels.rejoin(join, left, apply(join.right())),
         where(conjuncts, conjunct -> Terms.uses(conjunct, added)));
   }
 

@@ -58,14 +58,13 @@ public final class PushDownLimits {
    * Each left row of a left join gives at least one row, so only the first few need their calls.
    */
   private static Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
-    if (limit.count() == Long.MAX_VALUE || !Rels.anyTerm(rows, Terms::hasCalls)) {
+    if (limit.count() == Long.MAX_VALUE || !Rels.hasCalls(rows)) {
       return rows;
     }
     if (rows instanceof Rel.Join join
         && join.kind() == Rel.JoinKind.LEFT
         && orders(order, join.left())) {
-      return Rels.rejoin(
-          join, first(join.left(), limit, order), join.right(), List.of(join.condition()));
+      return Rels.rejoin(join, first(join.left(), limit, order), join.right());
     }
     return rows;
   }

@@ -7,6 +7,7 @@ import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Optional;
@@ -104,7 +105,7 @@ public record Decorrelate(Estimator estimator) {
 
   private boolean wantsFewGroups(Rel.Join join) {
     Rel keys = Domain.source(join);
-    if (!Rels.isRepeatable(keys)) {
+    if (!Ties.isRepeatable(keys)) {
       return false;
     }
     double tableRows =

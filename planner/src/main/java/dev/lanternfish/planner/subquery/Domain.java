@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.expr.Functions;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
@@ -25,15 +22,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The distinct values that the right side of a lateral join takes from the left. They come from a
  * second run of part of the left side, so they may be more than the join meets, but never fewer.
  */
 final class Domain {
-  private static final Set<String> SAME_FOR_TIES =
-      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
   /**
    * A source can hold the copies made for earlier subqueries, so each further one may double it.
@@ -43,7 +37,7 @@ final class Domain {
   private final List<Variable> outer;
   private final Rel source;
 
-  /** The join's left side must have been through {@link #withTiesBroken}. */
+  /** The join's left side must have been through {@link Ties#broken}. */
   Domain(Rel.Join join) {
     this.outer = outer(join);
     this.source = source(join);
@@ -144,58 +138,5 @@ final class Domain {
         return rel;
       }
     }
-  }
-
-  /**
-   * Makes LIMITs and window functions pick the same rows on each run, by ordering ties on all
-   * columns.
-   */
-  static Rel withTiesBroken(Rel rel) {
-    return Rels.rewrite(
-        rel,
-        node ->
-            switch (node) {
-              case Rel.Limit limit -> {
-                Rel input = limit.input() instanceof Rel.Sort sort ? sort.input() : limit.input();
-                List<Ordering> order = total(Rels.order(limit.input()), input);
-                yield order.isEmpty() ? limit : Rels.withInput(limit, new Rel.Sort(input, order));
-              }
-              case Rel.Window window when window.calls().stream().allMatch(Domain::countsRows) ->
-                  new Rel.Window(
-                      window.input(),
-                      window.partitionBy(),
-                      total(window.orderBy(), window.input()),
-                      window.calls());
-              default -> node;
-            });
-  }
-
-  /**
-   * Whether the function goes by positions alone, so that a finer order gives one of its right
-   * answers.
-   */
-  private static boolean countsRows(Rel.WindowValue call) {
-    return Functions.goesByPosition(call.function())
-        || (call.frame().unit() == Window.Unit.ROWS
-            && !SAME_FOR_TIES.contains(call.function())
-            && call.frame().exclusion() == Window.Exclusion.NO_OTHERS);
-  }
-
-  private static List<Ordering> total(List<Ordering> order, Rel input) {
-    Set<Variable> answers = new HashSet<>();
-    for (Rel node : Rels.nodes(input).reversed()) {
-      if (node instanceof Rel.Compute compute) {
-        // An answer follows from the other columns, and sorting by it would ask about every row.
-        compute.assignments().stream()
-            .filter(one -> Terms.hasCalls(one.value()) || Terms.uses(one.value(), answers))
-            .forEach(one -> answers.add(one.variable()));
-      }
-    }
-    List<Term> sorted = order.stream().map(Ordering::value).toList();
-    Stream<Ordering> ties =
-        Rels.variables(input).stream()
-            .filter(variable -> !sorted.contains(variable) && !answers.contains(variable))
-            .map(Ordering::ascending);
-    return Stream.concat(order.stream(), ties).toList();
   }
 }

@@ -13,7 +13,9 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.subquery.Domain.Bound;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,10 +38,8 @@ public final class DomainJoin {
 
   public static Rel apply(Rel.Join lateral) {
     Rel left =
-        Rels.isRepeatable(Domain.source(lateral))
-            ? lateral.left()
-            : Domain.withTiesBroken(lateral.left());
-    Rel.Join join = Rels.rejoin(lateral, left, lateral.right(), List.of(lateral.condition()));
+        Ties.isRepeatable(Domain.source(lateral)) ? lateral.left() : Ties.broken(lateral.left());
+    Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
     DomainJoin rule = new DomainJoin(new Domain(join));
     if (join.kind() == JoinKind.LEFT
         && join.condition().equals(Logic.TRUE)
@@ -133,7 +133,7 @@ public final class DomainJoin {
   private static Rel limitEach(Rel.Limit limit, List<Term> partition) {
     Variable number = new Variable("row_number", SqlType.BIGINT);
     List<Ordering> order = Rels.order(limit.input());
-    Rel numbered = Rels.numbered(limit.input(), partition, order, number);
+    Rel numbered = RowNumbers.add(limit.input(), partition, order, number);
     Rel kept =
         Rels.filter(
             numbered,

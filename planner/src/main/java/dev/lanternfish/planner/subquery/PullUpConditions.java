@@ -84,7 +84,7 @@ record PullUpConditions(Set<Variable> outer) {
 
   /** Each equality with an outer value becomes a grouping key. */
   Optional<Pulled> throughAggregate(Rel.Aggregate aggregate) {
-    if (!isFreeToRun(aggregate) || Rels.anyTerm(aggregate, Terms::hasCalls)) {
+    if (!isFreeToRun(aggregate) || Rels.hasCalls(aggregate)) {
       return Optional.empty();
     }
     return from(aggregate.input())

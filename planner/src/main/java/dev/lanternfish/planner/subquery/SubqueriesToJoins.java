@@ -14,6 +14,7 @@ import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -126,7 +127,7 @@ public final class SubqueriesToJoins {
                 node ->
                     node instanceof Rel.Filter
                         || Rels.terms(node).stream().noneMatch(Terms::hasCalls))
-        && Rels.isRepeatable(any.query())
+        && Ties.isRepeatable(any.query())
         && !Terms.isVolatile(any.value());
   }
 

@@ -1,0 +1,94 @@
+package dev.lanternfish.operators.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.page.RowOrder;
+import dev.lanternfish.plan.SortKey;
+import io.trino.spi.Page;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each run of rows that tie on some keys to a stage of its own. So a sort or an aggregate
+ * whose input is in order puts out rows before that input ends, and a LIMIT can stop it.
+ */
+public final class Runs implements Stage {
+  /** An aggregate may read this share more rows than it needs, so a long search speeds up. */
+  private static final double READ_AHEAD = 0.25;
+
+  private final RowOrder keys;
+  private final Supplier<Stage> stages;
+  private @Nullable Stage run;
+  private Page firstRow = Pages.PAUSE;
+  private long runRows;
+  private long runPages;
+  private long allRows;
+
+  public Runs(List<SqlType> types, List<Integer> keys, Supplier<Stage> stages) {
+    this.keys =
+        new RowOrder(types, keys.stream().map(key -> new SortKey(key, false, false)).toList());
+    this.stages = stages;
+  }
+
+  /** For a stage that puts out each of its rows. Only a later row shows that a run has ended. */
+  public Operator ofRows() {
+    return paced(lacking -> Math.max(lacking - runRows, Math.max(1, runPages / 2)));
+  }
+
+  /** For a stage that puts out one row. */
+  public Operator ofGroups() {
+    return paced(lacking -> Math.max(lacking, (long) (allRows * READ_AHEAD)));
+  }
+
+  private Operator paced(LongUnaryOperator inputRows) {
+    return new StageOperator(this) {
+      @Override
+      public long pace(long lackingRows) {
+        return lackingRows == 0 ? 0 : inputRows.applyAsLong(lackingRows);
+      }
+    };
+  }
+
+  @Override
+  public Iterator<Page> add(Page page) {
+    List<Page> parts = new ArrayList<>();
+    for (int start = 0, end = 1; start < page.getPositionCount(); end++) {
+      if (end == page.getPositionCount() || keys.compare(page, start, page, end) != 0) {
+        parts.add(page.getRegion(start, end - start));
+        start = end;
+      }
+    }
+    return Pages.flatMap(
+        parts.iterator(),
+        part ->
+            run != null && keys.compare(firstRow, 0, part, 0) == 0
+                ? addToRun(part)
+                : Pages.then(finish(), () -> startRun(part)));
+  }
+
+  private Iterator<Page> startRun(Page rows) {
+    run = stages.get();
+    firstRow = rows.getSingleValuePage(0);
+    runRows = 0;
+    runPages = 0;
+    return addToRun(rows);
+  }
+
+  private Iterator<Page> addToRun(Page rows) {
+    runRows += rows.getPositionCount();
+    allRows += rows.getPositionCount();
+    runPages++;
+    return requireNonNull(run).add(rows);
+  }
+
+  @Override
+  public Iterator<Page> finish() {
+    return run == null ? Pages.none() : run.finish();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.lanternfish.planner.algebra;
+
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.List;
+import java.util.Set;
+
+/** Writes and recognises "the first few rows of each partition". */
+public final class RowNumbers {
+  private static final String FUNCTION = "row_number";
+
+  private RowNumbers() {}
+
+  /** Adds each row's number within its partition. */
+  public static Rel add(Rel input, List<Term> partitionBy, List<Ordering> order, Variable number) {
+    return new Rel.Window(
+        input,
+        partitionBy,
+        order,
+        List.of(new Rel.WindowValue(number, FUNCTION, List.of(), null, Rel.Frame.DEFAULT)));
+  }
+
+  /**
+   * The highest number that passes a condition, if the window does nothing but number its rows.
+   * Otherwise {@link Limit#ALL}.
+   */
+  public static long highestKept(Rel.Window window, Term condition) {
+    long highest = Limit.ALL;
+    if (window.calls().stream().allMatch(call -> call.function().equals(FUNCTION))) {
+      for (Term conjunct : Logic.conjuncts(condition)) {
+        if (conjunct instanceof Term.Call(String operator, List<Term> operands, _)
+            && Set.of("<", "<=", "=").contains(operator)
+            && operands.getFirst() instanceof Variable number
+            && Rels.defined(window).contains(number)
+            && operands.getLast() instanceof Term.Literal(_, Long bound)) {
+          highest = Math.min(highest, operator.equals("<") ? Math.max(bound, 1) - 1 : bound);
+        }
+      }
+    }
+    return Math.max(highest, 1);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.lanternfish.planner.subquery;
+
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Writes {@code (SELECT count(*) ...) > 0} and its like as EXISTS, if the rows cost calls. Then the
+ * first row settles it.
+ */
+public final class CountsToExists {
+  private record Comparison(String operator, long bound) {}
+
+  private static final Set<Comparison> SOME =
+      Set.of(new Comparison(">", 0), new Comparison(">=", 1), new Comparison("<>", 0));
+  private static final Set<Comparison> NONE =
+      Set.of(new Comparison("=", 0), new Comparison("<", 1));
+
+  private CountsToExists() {}
+
+  public static Rel apply(Rel rel) {
+    return Rels.rewrite(
+        rel, node -> Rels.mapTerms(node, term -> Terms.rewrite(term, CountsToExists::rewrite)));
+  }
+
+  private static Term rewrite(Term term) {
+    if (!(term instanceof Term.Call(String operator, List<Term> operands, _))
+        || operands.size() != 2
+        || !(operands.getFirst() instanceof Term.Subquery count)
+        || !(operands.getLast() instanceof Term.Literal(_, Long bound))) {
+      return term;
+    }
+    Comparison comparison = new Comparison(operator, bound);
+    return countedRows(count)
+        .filter(
+            rows -> Rels.hasCalls(rows) && (SOME.contains(comparison) || NONE.contains(comparison)))
+        .<Term>map(rows -> new Term.Subquery(Term.Subquery.Kind.ANY, rows, Logic.TRUE))
+        .map(exists -> SOME.contains(comparison) ? exists : Logic.not(exists))
+        .orElse(term);
+  }
+
+  private static Optional<Rel> countedRows(Term.Subquery subquery) {
+    Rel rel = subquery.query();
+    Term value = subquery.value();
+    while (rel instanceof Rel.Compute compute) {
+      value = Terms.substitute(value, Terms.definitions(compute.assignments()));
+      rel = compute.input();
+    }
+    if (subquery.kind() != Term.Subquery.Kind.SCALAR
+        || !(rel instanceof Rel.Aggregate aggregate)
+        || !aggregate.keys().isEmpty()
+        || !List.of(value).equals(Rels.defined(aggregate))) {
+      return Optional.empty();
+    }
+    Rel.AggregateValue call = aggregate.calls().getFirst();
+    return call.function().equals("count") && call.arguments().isEmpty()
+        ? Optional.of(
+            Rels.filter(
+                aggregate.input(), List.of(Objects.requireNonNullElse(call.filter(), Logic.TRUE))))
+        : Optional.empty();
+  }
+}
