@@ -101,3 +101,4 @@ SELECT count(*), (SELECT count(*) FROM users TABLESAMPLE SYSTEM (0)) FROM orders
 SELECT 1 FROM orders TABLESAMPLE BERNOULLI (101)
 SELECT count(r) FROM (SELECT CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN status END AS r FROM orders) t
 SELECT jsonb_path_query_array(profile, '$.tags[*] ? (@ != "u")'), jsonb_path_query_first(profile, '$.*.city'), profile @? '$ ? (@.seats >= 2 && !(@.plan == "pro") || exists(@.none))' FROM users
+SELECT sum(random()) = sum(random()), min(random()) <= max(random()) FROM orders

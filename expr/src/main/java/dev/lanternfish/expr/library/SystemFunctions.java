@@ -16,6 +16,7 @@ final class SystemFunctions {
   private SystemFunctions() {}
 
   static void declare(Library library) {
+    library.add("numbered_draw(T, int4) T", row -> row.value(0));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, grouping sets and aggregates of one SELECT. */
@@ -49,14 +48,10 @@ final class Grouping {
     return keys.indexOf(term);
   }
 
-  /** The variable that holds the result. Equal calls share one, unless they are volatile. */
+  /** The variable that holds the result. Equal calls share one. */
   Variable add(Rel.AggregateValue call) {
-    boolean isVolatile =
-        Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter()))
-            .anyMatch(Typing::isVolatile);
     for (Rel.AggregateValue known : aggregates) {
-      if (!isVolatile
-          && known.function().equals(call.function())
+      if (known.function().equals(call.function())
           && known.arguments().equals(call.arguments())
           && known.distinct() == call.distinct()
           && Objects.equals(known.filter(), call.filter())
