@@ -44,6 +44,13 @@ FROM pg_rewrite r JOIN pg_depend d ON d.objid = r.oid AND d.classid = 'pg_rewrit
 JOIN pg_class v ON v.oid = r.ev_class
 WHERE d.refclassid = 'pg_class'::regclass AND v.relnamespace = 'shop'::regnamespace ORDER BY 1, 2;
 \d offers
+\df
+\df lpad
+\df row_number
+\df cardinality
+\df pg_backend_pid
+SELECT routine_name, routine_type, data_type FROM information_schema.routines
+WHERE routine_name IN ('initcap', 'bool_and', 'version') ORDER BY 1;
 
 COPY items (id, code) FROM STDIN WITH (FORMAT csv);
 ,a

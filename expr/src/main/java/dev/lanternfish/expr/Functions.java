@@ -41,6 +41,11 @@ public final class Functions {
     };
   }
 
+  /** Every function and operator that can be called. */
+  public static List<Declaration> declarations() {
+    return Builtins.LIBRARY.declarations();
+  }
+
   public static Optional<FunctionKind> kindOf(String name) {
     return Builtins.LIBRARY.overloads(name).stream().findFirst().map(Overload::kind);
   }

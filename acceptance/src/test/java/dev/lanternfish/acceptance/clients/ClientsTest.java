@@ -123,6 +123,27 @@ class ClientsTest {
   }
 
   @Test
+  void psqlListsTheFunctionsThatCanBeCalled() throws Exception {
+    assertThat(
+            start(
+                    "psql",
+                    "-XA",
+                    "-c",
+                    "\\df+ ai_*",
+                    "-c",
+                    "\\da percentile_cont",
+                    "-c",
+                    "\\df to_tsvector")
+                .finish(0))
+        .contains(
+            "ai_classify|text|text, text[]|func",
+            "ai_agg|text|text, text|agg",
+            "ai_similarity|double precision",
+            "double precision ORDER BY double precision")
+        .doesNotContain("to_tsvector", "ERROR");
+  }
+
+  @Test
   void aLoadThatDoesNotFitItsTableSaysWhy() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE TABLE narrow (id int NOT NULL)");
@@ -204,6 +225,8 @@ class ClientsTest {
           .containsExactly("id int8 19 NO", "price numeric 8 YES", "at timestamptz 35 YES");
       assertThat(read(catalog.getSchemas(), "TABLE_SCHEM")).contains("public", "system");
       assertThat(read(catalog.getCatalogs(), "TABLE_CAT")).containsExactly("lanternfish");
+      assertThat(read(catalog.getFunctions(null, null, "ai_emb%"), "FUNCTION_NAME"))
+          .containsExactly("ai_embed");
       assertThat(read(catalog.getTypeInfo(), "TYPE_NAME")).contains("jsonb");
       assertThat(read(catalog.getImportedKeys(null, "public", "described"), "FK_NAME")).isEmpty();
       assertThat(read(catalog.getPrimaryKeys(null, "public", "described"), "PK_NAME")).isEmpty();

@@ -28,6 +28,7 @@ public final class BuiltInTables {
                   RelationLookups.all(),
                   PgRelations.all(),
                   PgDependencies.all(),
+                  PgFunctions.all(),
                   List.of(PgTypes.table(), PrivilegeLookup.table()),
                   PgServerTables.all(),
                   InformationSchema.all(),

@@ -6,6 +6,7 @@ import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.session.BackendSignal;
 import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.List;
@@ -22,6 +23,53 @@ public final class CatalogFunctions {
   private static final SqlType NAME = SqlType.NAME;
   private static final SqlType BOOLEAN = SqlType.BOOLEAN;
 
+  private interface Body {
+    @Nullable Object apply(CatalogFunctions in, List<Object> arguments);
+  }
+
+  /** A function that gives NULL if any argument is NULL. */
+  private record Computed(String name, List<SqlType> parameters, SqlType result, Body body) {}
+
+  private static final List<Computed> COMPUTED =
+      List.of(
+          define(
+              "version",
+              TEXT,
+              (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
+          define("current_user", NAME, (in, _) -> in.scope.user()),
+          define("session_user", NAME, (in, _) -> in.scope.user()),
+          define("current_database", NAME, (_, _) -> Bootstrap.DATABASE),
+          define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
+          define(
+              "current_schemas",
+              SqlType.arrayOf(NAME),
+              (in, all) -> in.schemas((Boolean) all.getFirst()),
+              BOOLEAN),
+          define("pg_backend_pid", SqlType.INTEGER, (in, _) -> in.scope.caller().processId()),
+          define(
+              "pg_my_temp_schema",
+              SqlType.OID,
+              (in, _) -> Oids.schema(in.scope.names().temporarySchema())),
+          define("current_setting", TEXT, (in, all) -> in.setting((String) all.getFirst()), TEXT),
+          define("current_setting", TEXT, CatalogFunctions::optionalSetting, TEXT, BOOLEAN),
+          define("set_config", TEXT, acting(CatalogFunctions::setConfig), TEXT, TEXT, BOOLEAN),
+          define(
+              "pg_cancel_backend",
+              BOOLEAN,
+              acting((in, all) -> in.signal(all, false)),
+              SqlType.INTEGER),
+          define(
+              "pg_terminate_backend",
+              BOOLEAN,
+              acting((in, all) -> in.signal(all, true)),
+              SqlType.INTEGER),
+          define("regtypein", SqlType.OID, (_, all) -> type((String) all.getFirst()).oid(), TEXT),
+          define(
+              "to_regtype",
+              SqlType.OID,
+              (_, all) -> optionalTypeOid((String) all.getFirst()),
+              TEXT));
+
   private final Scope scope;
   private final BooleanSupplier mayAct;
 
@@ -34,50 +82,36 @@ public final class CatalogFunctions {
   }
 
   public Optional<CatalogFunction> find(String name, int argumentCount) {
-    String signature = name + "/" + argumentCount;
-    return Optional.ofNullable(computed(signature)).or(() -> CatalogMacros.find(signature));
+    return COMPUTED.stream()
+        .filter(each -> each.name().equals(name) && each.parameters().size() == argumentCount)
+        .findFirst()
+        .map(this::bound)
+        .or(() -> CatalogMacros.find(name + "/" + argumentCount));
   }
 
-  private @Nullable CatalogFunction computed(String signature) {
-    return switch (signature) {
-      case "version/0" ->
-          strict(TEXT, _ -> "PostgreSQL " + setting("server_version") + " (Lanternfish)");
-      case "current_user/0", "session_user/0" -> strict(NAME, _ -> scope.user());
-      case "current_database/0" -> strict(NAME, _ -> Bootstrap.DATABASE);
-      case "current_schema/0" -> strict(NAME, _ -> scope.names().currentSchema().orElse(null));
-      case "current_schemas/1" ->
-          strict(SqlType.arrayOf(NAME), all -> schemas((Boolean) all.getFirst()), BOOLEAN);
-      case "pg_backend_pid/0" -> strict(SqlType.INTEGER, _ -> scope.caller().processId());
-      case "pg_my_temp_schema/0" ->
-          strict(SqlType.OID, _ -> Oids.schema(scope.names().temporarySchema()));
-      case "current_setting/1" -> strict(TEXT, all -> setting((String) all.getFirst()), TEXT);
-      case "current_setting/2" -> strict(TEXT, this::optionalSetting, TEXT, BOOLEAN);
-      case "set_config/3" -> action(TEXT, this::setConfig, TEXT, TEXT, BOOLEAN);
-      case "pg_cancel_backend/1" -> action(BOOLEAN, all -> signal(all, false), SqlType.INTEGER);
-      case "pg_terminate_backend/1" -> action(BOOLEAN, all -> signal(all, true), SqlType.INTEGER);
-      case "regtypein/1" -> strict(SqlType.OID, all -> type((String) all.getFirst()).oid(), TEXT);
-      case "to_regtype/1" ->
-          strict(SqlType.OID, all -> optionalTypeOid((String) all.getFirst()), TEXT);
-      default -> null;
-    };
+  static Stream<Declaration> declarations() {
+    return Stream.concat(
+        COMPUTED.stream()
+            .map(each -> PgFunctions.scalar(each.name(), each.parameters(), each.result())),
+        CatalogMacros.declarations());
   }
 
-  /** A function that gives NULL if any argument is NULL. */
-  private static CatalogFunction strict(
-      SqlType result, BuiltInTable.Field<List<Object>> body, SqlType... parameters) {
+  private CatalogFunction bound(Computed function) {
     return new CatalogFunction.Computed(
-        List.of(parameters),
-        result,
+        function.parameters(),
+        function.result(),
         arguments ->
             arguments.stream().anyMatch(Objects::isNull)
                 ? null
-                : BuiltInTable.value(body.of(List.copyOf(arguments))));
+                : BuiltInTable.value(function.body().apply(this, List.copyOf(arguments))));
   }
 
-  private CatalogFunction action(
-      SqlType result, BuiltInTable.Field<List<Object>> body, SqlType... parameters) {
-    return strict(
-        result, arguments -> mayAct.getAsBoolean() ? body.of(arguments) : null, parameters);
+  private static Computed define(String name, SqlType result, Body body, SqlType... parameters) {
+    return new Computed(name, List.of(parameters), result, body);
+  }
+
+  private static Body acting(Body body) {
+    return (in, arguments) -> in.mayAct.getAsBoolean() ? body.apply(in, arguments) : null;
   }
 
   private List<String> schemas(boolean withImplicit) {

@@ -3,11 +3,13 @@ package dev.lanternfish.engine.system;
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.sql.CatalogFunction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The catalog functions that are SQL expressions over their arguments and the built-in tables. */
 final class CatalogMacros {
@@ -75,6 +77,16 @@ final class CatalogMacros {
     // The catalog's columns of type regproc hold the function's name.
     define("regprocin regprocout", TEXT, "regexp_replace($1, '^pg_catalog[.]', '')", TEXT);
 
+    define(
+        "pg_get_function_arguments pg_get_function_identity_arguments",
+        TEXT,
+        "(SELECT arguments FROM system.functions WHERE oid = $1)",
+        OID);
+    define(
+        "pg_get_function_result",
+        TEXT,
+        "(SELECT result FROM system.functions WHERE oid = $1)",
+        OID);
     // Defaults are stored as SQL text already.
     define("pg_get_expr", TEXT, "$1", TEXT, OID);
     define("pg_get_expr", TEXT, "$1", TEXT, OID, BOOLEAN);
@@ -82,7 +94,7 @@ final class CatalogMacros {
     // Nothing that these describe exists, and PostgreSQL gives NULL for what does not.
     define(
         "pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef"
-            + " pg_get_function_result pg_get_function_arguments pg_get_statisticsobjdef_columns",
+            + " pg_get_statisticsobjdef_columns",
         TEXT,
         "NULL",
         OID);
@@ -99,6 +111,16 @@ final class CatalogMacros {
 
   static Optional<CatalogFunction> find(String signature) {
     return Optional.ofNullable(BY_SIGNATURE.get(signature));
+  }
+
+  static Stream<Declaration> declarations() {
+    return BY_SIGNATURE.entrySet().stream()
+        .map(
+            macro ->
+                PgFunctions.scalar(
+                    macro.getKey().replaceFirst("/.*", ""),
+                    macro.getValue().parameterTypes(),
+                    macro.getValue().resultType()));
   }
 
   private static void define(String names, SqlType result, String sql, SqlType... parameters) {

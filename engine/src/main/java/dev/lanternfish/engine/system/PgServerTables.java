@@ -109,8 +109,7 @@ final class PgServerTables {
         .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "collnamespace");
   }
 
-  private static BuiltInTable<String> single(
-      String table, int oid, String nameColumn, String name) {
+  static BuiltInTable<String> single(String table, int oid, String nameColumn, String name) {
     return BuiltInTable.inPgCatalog(table, _ -> List.of(name))
         .constant(SqlType.OID, oid, "oid")
         .name(nameColumn, only -> only);

@@ -1,15 +1,20 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableMap;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.Declaration;
+import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.pgwire.WireTypes;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** pg_type, and the spelling of types' names. */
@@ -19,6 +24,19 @@ final class PgTypes {
           .map(SqlType::of)
           .flatMap(type -> Stream.of(type, SqlType.arrayOf(type)))
           .toList();
+
+  private static final Map<Integer, String> PSEUDO_TYPES =
+      ImmutableMap.of(
+          Declaration.ANY,
+          "\"any\"",
+          Declaration.ANY_ARRAY,
+          "anyarray",
+          Declaration.ANY_ELEMENT,
+          "anyelement",
+          Declaration.ANY_NON_ARRAY,
+          "anynonarray",
+          Declaration.RECORD,
+          "record");
 
   private PgTypes() {}
 
@@ -54,6 +72,12 @@ final class PgTypes {
         : type.kind().catalogName();
   }
 
+  static String sqlName(int oid) {
+    return TypeNames.byOid(oid)
+        .map(SqlType::toString)
+        .orElseGet(() -> requireNonNull(PSEUDO_TYPES.get(oid)));
+  }
+
   static boolean isString(SqlType type) {
     return Category.of(type) == Category.STRING;
   }
@@ -66,8 +90,13 @@ final class PgTypes {
 
   /** A SQL expression for {@code format_type}, over expressions for its two arguments. */
   static String formatSql(String oid, String modifier) {
-    return ALL.stream()
-        .map(type -> " WHEN " + type.oid() + " THEN " + nameSql(type).replace("$M", modifier))
+    return Stream.concat(
+            ALL.stream()
+                .map(
+                    type ->
+                        " WHEN " + type.oid() + " THEN " + nameSql(type).replace("$M", modifier)),
+            PSEUDO_TYPES.entrySet().stream()
+                .map(type -> " WHEN " + type.getKey() + " THEN '" + type.getValue() + "'"))
         .collect(
             joining(
                 "",

@@ -3,6 +3,7 @@ package dev.lanternfish.expr.function;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import java.util.List;
 
@@ -42,6 +43,12 @@ public final class Library {
 
   public List<Overload> overloads(String name) {
     return overloads.containsKey(name) ? overloads.get(name) : List.of();
+  }
+
+  public List<Declaration> declarations() {
+    return overloads.entries().stream()
+        .flatMap(named -> named.getValue().declarations(named.getKey()))
+        .toList();
   }
 
   public Resolved resolve(String name, List<SqlType> arguments) {

@@ -6,6 +6,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Casts;
+import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Signature;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +80,25 @@ public final class Overload {
 
   String name() {
     return name;
+  }
+
+  /** One for each number of arguments, and none if it is declared only to be refused. */
+  Stream<Declaration> declarations(String calledAs) {
+    if (kind == FunctionKind.SCALAR && implementation == null) {
+      return Stream.empty();
+    }
+    List<Integer> types = parameters.stream().map(Parameter::oid).toList();
+    int result = results.size() > 1 ? Declaration.RECORD : results.values().iterator().next().oid();
+    return IntStream.rangeClosed(required, types.size())
+        .mapToObj(
+            count ->
+                new Declaration(
+                    calledAs,
+                    kind,
+                    types.subList(0, count),
+                    variadic && count == types.size(),
+                    result,
+                    isVolatile));
   }
 
   Parameter parameter(int index) {

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.expr.key.Ordering;
 import java.util.List;
@@ -32,6 +33,16 @@ sealed interface Parameter {
       case "O" -> Generic.ORDERED_ELEMENT;
       case "T[]" -> Generic.ARRAY;
       default -> new Fixed(TypeNames.resolve(word, List.of()));
+    };
+  }
+
+  default int oid() {
+    return switch (this) {
+      case Fixed fixed -> fixed.type().oid();
+      case Generic.ANY -> Declaration.ANY;
+      case Generic.SCALAR -> Declaration.ANY_NON_ARRAY;
+      case Generic.TYPED, Generic.ELEMENT, Generic.ORDERED_ELEMENT -> Declaration.ANY_ELEMENT;
+      case Generic.ARRAY -> Declaration.ANY_ARRAY;
     };
   }
 

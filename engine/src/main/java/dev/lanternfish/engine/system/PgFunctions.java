@@ -1,0 +1,168 @@
+package dev.lanternfish.engine.system;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.expr.Declaration;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Functions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The catalogs of functions: the library's, the catalog's own and those that call a model. */
+final class PgFunctions {
+  private static final int FIRST_OID = 3000;
+  private static final int LANGUAGE = 12;
+
+  private record Listed(int oid, Declaration function) {
+    String name() {
+      return function.name();
+    }
+  }
+
+  private static final Supplier<List<Listed>> ALL = Suppliers.memoize(PgFunctions::list);
+
+  private PgFunctions() {}
+
+  static List<BuiltInTable<?>> all() {
+    return List.of(procedures(), signatures(), routines(), languages());
+  }
+
+  static Declaration scalar(String name, List<SqlType> parameters, SqlType result) {
+    return declare(name, FunctionKind.SCALAR, parameters, result);
+  }
+
+  private static Declaration declare(
+      String name, FunctionKind kind, List<SqlType> parameters, SqlType result) {
+    return new Declaration(
+        name, kind, parameters.stream().map(SqlType::oid).toList(), false, result.oid(), false);
+  }
+
+  private static List<Listed> list() {
+    List<Listed> all = new ArrayList<>();
+    Streams.concat(
+            Functions.declarations().stream(), CatalogFunctions.declarations(), modelFunctions())
+        // Operators are declared as functions too.
+        .filter(function -> Character.isLetter(function.name().charAt(0)))
+        .distinct()
+        .sorted(Comparator.comparing(Declaration::name).thenComparing(PgFunctions::arguments))
+        .forEach(function -> all.add(new Listed(FIRST_OID + all.size(), function)));
+    return all;
+  }
+
+  private static Stream<Declaration> modelFunctions() {
+    List<SqlType> twoTexts = List.of(SqlType.TEXT, SqlType.TEXT);
+    return Stream.concat(
+        Arrays.stream(ModelFunction.values())
+            .map(
+                function ->
+                    function == ModelFunction.AGGREGATE
+                        ? declare(
+                            function.sqlName(),
+                            FunctionKind.AGGREGATE,
+                            twoTexts,
+                            function.resultType())
+                        : scalar(
+                            function.sqlName(), function.parameterTypes(), function.resultType())),
+        Stream.of(
+            scalar("ai_similarity", twoTexts, SqlType.DOUBLE),
+            new Declaration(
+                "ai_error",
+                FunctionKind.SCALAR,
+                List.of(Declaration.ANY),
+                false,
+                SqlType.TEXT.oid(),
+                false)));
+  }
+
+  private static BuiltInTable<Listed> procedures() {
+    return BuiltInTable.inPgCatalog("pg_proc", _ -> ALL.get())
+        .oid("oid", Listed::oid)
+        .name("proname", Listed::name)
+        .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "pronamespace")
+        .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "proowner")
+        .constant(SqlType.OID, LANGUAGE, "prolang")
+        .text("prokind", listed -> kind(listed.function()))
+        .constant(SqlType.BOOLEAN, false, "prosecdef")
+        .bool("proretset", listed -> listed.function().kind() == FunctionKind.SET_RETURNING)
+        // Nothing records which functions are immutable, and those are stable too.
+        .text("provolatile", listed -> listed.function().isVolatile() ? "v" : "s")
+        .constant(SqlType.TEXT, "s", "proparallel")
+        .column("pronargs", SqlType.SMALLINT, listed -> listed.function().parameters().size())
+        .oid("prorettype", listed -> listed.function().result())
+        .column(
+            "proargtypes",
+            SqlType.arrayOf(SqlType.OID),
+            listed -> listed.function().parameters().stream().map(Integer::longValue).toList())
+        .constant(SqlType.arrayOf(SqlType.OID), null, "proallargtypes")
+        .constant(SqlType.arrayOf(SqlType.TEXT), null, "proargmodes proargnames proacl")
+        .text("prosrc", Listed::name);
+  }
+
+  /** What {@code pg_get_function_arguments} and {@code pg_get_function_result} read. */
+  private static BuiltInTable<Listed> signatures() {
+    return BuiltInTable.inSystem("functions", _ -> ALL.get())
+        .text("name", Listed::name)
+        .text("arguments", listed -> arguments(listed.function()))
+        .text(
+            "result",
+            listed ->
+                (listed.function().kind() == FunctionKind.SET_RETURNING ? "SETOF " : "")
+                    + PgTypes.sqlName(listed.function().result()))
+        .oid("oid", Listed::oid);
+  }
+
+  private static BuiltInTable<Listed> routines() {
+    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "routines", _ -> ALL.get())
+        .constant(SqlType.NAME, Bootstrap.DATABASE, "specific_catalog routine_catalog")
+        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "specific_schema routine_schema")
+        .name("specific_name", listed -> listed.name() + "_" + listed.oid())
+        .name("routine_name", Listed::name)
+        .text("routine_type", listed -> routineType(listed.function()))
+        .text(
+            "data_type",
+            listed -> PgTypes.sqlName(listed.function().result()).replaceFirst(".*\\[]", "ARRAY"));
+  }
+
+  private static BuiltInTable<String> languages() {
+    return PgServerTables.single("pg_language", LANGUAGE, "lanname", "internal")
+        .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "lanowner")
+        .constant(SqlType.OID, 0, "lanplcallfoid")
+        .constant(SqlType.BOOLEAN, false, "lanispl lanpltrusted");
+  }
+
+  private static String kind(Declaration function) {
+    return switch (function.kind()) {
+      case SCALAR, SET_RETURNING -> "f";
+      case AGGREGATE, ORDERED_SET -> "a";
+      case WINDOW -> "w";
+    };
+  }
+
+  private static @Nullable String routineType(Declaration function) {
+    return kind(function).equals("f") ? "FUNCTION" : null;
+  }
+
+  private static String arguments(Declaration function) {
+    List<String> types = function.parameters().stream().map(PgTypes::sqlName).toList();
+    if (types.isEmpty()) {
+      return "";
+    }
+    List<String> leading = types.subList(0, types.size() - 1);
+    if (function.kind() == FunctionKind.ORDERED_SET) {
+      return (String.join(", ", leading) + " ORDER BY " + types.getLast()).strip();
+    }
+    return Stream.concat(
+            leading.stream(), Stream.of((function.variadic() ? "VARIADIC " : "") + types.getLast()))
+        .collect(joining(", "));
+  }
+}
