@@ -46,6 +46,27 @@ probably because segments load oldest first and the replay asks in the same orde
 A bad night leaves a few answers behind. After one of 527,000 calls with two workers and a coordinator killed, a second
 run paid for 1,208 (0.2%).
 
+## Two writers of one shard
+
+A test that kills a worker during a write failed once: 1,061 of 6,000 samples were paid for twice, where a second's worth
+is at most 500. It passed 26 times in a row alone. It took the test before it, which freezes that worker *during a
+statement*, to bring it back: then 2 runs in 10 paid again for 784 and 1,024.
+
+My first guess was a slow copy to the store. My second was that a worker which had once served a shard for a silent owner
+took that shard for loaded ever after. That bug was real, and now only an owned shard stays loaded. But with it fixed,
+1 run in 20 still paid again for 886. The number gave it away: it was two thirds of the victim's rows, not the third
+that it owned. On waking, the victim had found its links closed, taken *both other owners* for lost, and for five
+seconds bought all its rows' answers itself. The real owners had loaded their shards long before, and never looked again.
+
+| Option | Verdict |
+|---|---|
+| Every owner lists the store again after each change of members | 30 listings of a month's files at each change, with look-ups waiting |
+| **The buyer sends an answer to the shard's owner** | No store on the path. It also covers stragglers that outlast a deal |
+| **An avoided owner is greeted every 500 ms, and used again once it answers** | Ends the split in half a second, not five |
+
+With both, 24 runs paid again for 0 to 125. An owner that misses a forwarded answer finds it by listing in the background,
+3, 10 and 60 s after a change.
+
 ## Replay speed
 
 3 million rows, 4 workers, the same overloaded machine, in rows a second for each core used:

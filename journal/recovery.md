@@ -33,6 +33,23 @@ out for about 6 s, because its last requests may still arrive. The rest was the 
 answers, told in [call-operator.md](call-operator.md). With that fixed, and a faster takeover of the job from a killed
 coordinator, two bad nights on a quiet machine took 1.06 times a calm run (a97a437).
 
+## A replay under a model predicate
+
+Holding calls back until a LIMIT has its rows cannot work for a predicate, which must ask in order to find them. The gap
+was known from the code and had never been seen, since a single scanning task happens to read in the same order each time.
+A join does not: with a worker killed a third of the way through `LIMIT 3000`, the gateway saw 3,942 distinct inputs, and
+3,547 under an `ORDER BY` with ties, where 3,048 are allowed.
+
+| Option | Verdict |
+|---|---|
+| Fail with 40001 instead of replaying | Keeps the letter of the promise, but the user's retry pays the same and has to be typed |
+| Carry on without the lost split, and replay only if rows run out | That last replay overspends where a plain one would not have |
+| Count the rows received from each task, and restart the task after them | Exact for a scan with one driver; nothing for joins |
+| **Keep the first rows, put them out first, and subtract them from the new input** | Covers any input that is the same multiset each time, ties included. Both cases are now within 3,048 |
+
+Only the last was built. It is the one place where rows of two attempts meet, so it is allowed only below a short list
+of plan nodes, and fails the statement if a kept row does not come again.
+
 ## Smaller findings
 
 - A task that fails must never look finished. It sends no end on its exchanges, and a request for a split from a task

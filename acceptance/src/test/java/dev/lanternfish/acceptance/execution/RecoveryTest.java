@@ -11,12 +11,15 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lost worker costs time, and never a row, a wrong row or a repeated one. */
 class RecoveryTest {
@@ -31,6 +34,7 @@ class RecoveryTest {
   @BeforeAll
   static void load() throws Exception {
     rig.createTickets("tickets", FILES, ROWS / FILES);
+    rig.createTickets("wide", FILES, 50_000);
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE TABLE numbers (id bigint)");
       for (int file = 0; file < 3; file++) {
@@ -137,6 +141,26 @@ class RecoveryTest {
             "SELECT min(id), ai_summarize(body) AS summary FROM tickets GROUP BY summary ORDER BY 1");
     victim.kill();
     assertEveryRowOnce(result);
+  }
+
+  /** The join's rows come in another order each time, and all of them pass. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY t.id % 2"})
+  void aReplayDoesNotSpendALimitsAllowanceAgain(String order) throws Exception {
+    int limit = ROWS / 2;
+    cluster.gateway().configure(Map.of("true_percent", 100));
+    sql.run("SET model_hedging = 'off'");
+    sql.run("DROP TABLE IF EXISTS chosen");
+    Future<List<List<String>>> result =
+        startAndRunAWhile(
+            """
+            CREATE TABLE chosen AS SELECT t.id FROM wide t JOIN wide u ON t.id = u.id
+            WHERE ai_filter(t.body, 'any?') %s LIMIT %d"""
+                .formatted(order, limit),
+            "SELECT DISTINCT id FROM chosen");
+    victim.kill();
+    assertThat(result.get(3, MINUTES)).hasSize(limit);
+    assertThat(cluster.gateway().stats().distinctInputs).isLessThanOrEqualTo(limit + 3 * 16);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.plan.ModelCall;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -12,10 +13,12 @@ import java.util.function.Supplier;
  * @param tasks how many tasks run the same fragment, and so share its work
  * @param slack how many rows more than are wanted a model predicate may have undecided
  * @param demand how many of a node's rows the client has asked for
+ * @param firstInputs for the calls that a replay can give the same rows first
  */
 public record CallEnvironment(
     Supplier<ModelCaller> callers,
     int tasks,
     long slack,
     Function<ModelCall, Demand> demand,
+    Map<ModelCall, FirstInput> firstInputs,
     CallCounters counters) {}

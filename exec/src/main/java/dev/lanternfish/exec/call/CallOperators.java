@@ -33,6 +33,9 @@ public final class CallOperators implements OperatorPlanner {
     if (demand.rows() == Limit.ALL && isLimited(call.input())) {
       input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
     }
+    if (environment.firstInputs().get(call) instanceof FirstInput first) {
+      input.then(context -> new SameRowsFirst(first, call.input().types(), context.memory()));
+    }
     // Rows in a buffer would be hidden from the node below that counts those under way.
     boolean counted = call.input().isPaced() || call.input() instanceof GroupGate;
     Pipeline pipeline = counted ? input : planner.buffer(input);

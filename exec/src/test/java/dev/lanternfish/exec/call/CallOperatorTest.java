@@ -133,7 +133,8 @@ class CallOperatorTest {
       PlanNode input, List<Step> steps, List<Integer> outputs, boolean ordered, long limit) {
     task.start(
         new ModelCall(input, steps, outputs, ordered, limit, Pace.NONE),
-        new CallOperators(new CallEnvironment(() -> caller, 1, SLACK, _ -> demand, counters)));
+        new CallOperators(
+            new CallEnvironment(() -> caller, 1, SLACK, _ -> demand, Map.of(), counters)));
   }
 
   private void startSummaries(long rows, boolean ordered) {

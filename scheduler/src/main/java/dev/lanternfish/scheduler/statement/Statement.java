@@ -4,9 +4,11 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
@@ -31,6 +33,7 @@ final class Statement {
   final StatementContext context;
   final CoordinatorRows rows;
   final Workers workers;
+  final Map<ModelCall, FirstInput> firstInputs;
 
   /** Replaced, if at all, before the first attempt. */
   Demand demand = Demand.all();
@@ -50,6 +53,7 @@ final class Statement {
     this.plan = plan;
     this.context = context;
     this.rows = rows;
+    this.firstInputs = FirstInputs.of(plan);
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
     this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();

@@ -27,6 +27,7 @@ import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,7 @@ final class Task {
             spec.size().tasks(),
             site.assignment().slack(),
             this::demandOn,
+            site.ties() instanceof RootTies ties ? ties.firstInputs() : Map.of(),
             counters);
     PlanNode root = spec.fragment().root();
     FragmentPlanner planner =

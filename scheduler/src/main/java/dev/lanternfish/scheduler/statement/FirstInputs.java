@@ -1,0 +1,68 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.exec.call.FirstInput;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.ValueRows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the coordinator's calls under a LIMIT whose input is the same rows in every attempt. */
+final class FirstInputs {
+  private FirstInputs() {}
+
+  static Map<ModelCall, FirstInput> of(DistributedPlan plan) {
+    Map<ModelCall, FirstInput> inputs = new HashMap<>();
+    for (Fragment fragment : plan.fragments()) {
+      for (PlanNode node : fragment.root().descendants().toList()) {
+        if (fragment.placement() == Fragment.Placement.COORDINATOR
+            && node instanceof ModelCall call
+            && (call.limit() != Limit.ALL || call.pace() != Pace.NONE)
+            && repeats(plan, call.input())) {
+          inputs.put(call, new FirstInput());
+        }
+      }
+    }
+    return Map.copyOf(inputs);
+  }
+
+  /** A limit, a window or an aggregate can depend on the order in which its rows came. */
+  private static boolean repeats(DistributedPlan plan, PlanNode root) {
+    return root.descendants()
+        .allMatch(
+            node ->
+                switch (node) {
+                  case Scan scan -> scan.source() instanceof ScanSource.Table;
+                  case Filter filter -> repeats(filter.condition());
+                  case Project project ->
+                      project.expressions().stream().allMatch(FirstInputs::repeats);
+                  case Join join -> repeats(join.residual());
+                  case ValueRows values ->
+                      values.rows().stream().flatMap(List::stream).allMatch(FirstInputs::repeats);
+                  case Sort _ -> true;
+                  case RemoteSource source ->
+                      source.fragments().stream()
+                          .allMatch(id -> repeats(plan, plan.fragments().get(id).root()));
+                  default -> false;
+                });
+  }
+
+  private static boolean repeats(@Nullable Expr expr) {
+    return expr == null || !Functions.isVolatile(expr);
+  }
+}
