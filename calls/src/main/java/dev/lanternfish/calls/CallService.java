@@ -12,7 +12,6 @@ import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.net.Link;
@@ -120,9 +119,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public StatementCalls open(
-      StatementContext statement, CallStats alreadySpent, long maxHedgesPerSite) {
-    return ledgers.open(statement, alreadySpent, maxHedgesPerSite);
+  public StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
+    return ledgers.open(statement, maxHedgesPerSite);
   }
 
   @Override

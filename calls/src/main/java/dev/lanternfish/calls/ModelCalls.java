@@ -1,7 +1,6 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import java.util.function.ToDoubleFunction;
@@ -15,10 +14,9 @@ public interface ModelCalls {
    * Starts a statement's books, on its coordinator, once for all its attempts. A statement that
    * passes a budget sees its calls fail with 53400.
    *
-   * @param alreadySpent what earlier runs of a job paid, which counts against the budgets
    * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
    */
-  StatementCalls open(StatementContext statement, CallStats alreadySpent, long maxHedgesPerSite);
+  StatementCalls open(StatementContext statement, long maxHedgesPerSite);
 
   /**
    * Makes the statements that a user has open on this coordinator share one limit. It binds those

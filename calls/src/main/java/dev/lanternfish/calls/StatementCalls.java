@@ -5,11 +5,12 @@ import java.util.Map;
 
 /** A statement's spending across the cluster. While it runs, the figures lag by about 200 ms. */
 public interface StatementCalls extends AutoCloseable {
-  /** By call site id, for this run alone. */
+  /** By call site id. */
   Map<Integer, CallStats> bySite();
 
-  /** All sites, and what earlier runs spent. */
-  CallStats total();
+  default CallStats total() {
+    return bySite().values().stream().reduce(CallStats.ZERO, CallStats::plus);
+  }
 
   /**
    * Drops the statement's calls on every node and makes its figures final. It blocks for one round

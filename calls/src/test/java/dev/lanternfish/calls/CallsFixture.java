@@ -209,7 +209,7 @@ abstract class CallsFixture {
           new StatementContext(
               id, "coordinator", "ana", job, Instant.now(), ZoneOffset.UTC, settings);
       grant = control.grant(id);
-      calls = coordinator.calls.open(context, CallStats.ZERO, maxHedges);
+      calls = coordinator.calls.open(context, maxHedges);
       caller = coordinator.calls.caller(context);
       statements.add(this);
     }

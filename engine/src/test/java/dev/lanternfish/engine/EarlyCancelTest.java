@@ -10,7 +10,6 @@ import dev.lanternfish.cluster.ControlPlane;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.StatementContext;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.engine.catalog.Bootstrap;
@@ -151,7 +150,7 @@ class EarlyCancelTest {
     }
 
     @Override
-    public StatementCalls open(StatementContext statement, CallStats spent, long maxHedges) {
+    public StatementCalls open(StatementContext statement, long maxHedges) {
       throw new UnsupportedOperationException();
     }
 

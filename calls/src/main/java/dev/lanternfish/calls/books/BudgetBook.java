@@ -26,14 +26,12 @@ final class BudgetBook {
   record DailyRoom(double afterHeld, double afterSpent) {}
 
   private final Amount budget;
-  private final Amount earlier;
   private final Map<Long, Share> shares = new HashMap<>();
   private @Nullable String refusal;
   private long refusedAt;
 
-  BudgetBook(ModelSettings.Budget budget, Amount earlier) {
+  BudgetBook(ModelSettings.Budget budget) {
     this.budget = new Amount(budget.calls(), budget.tokens(), budget.cost());
-    this.earlier = earlier;
   }
 
   /** The account's new ceiling. */
@@ -72,21 +70,20 @@ final class BudgetBook {
   }
 
   private Amount limit(double dailyRoom) {
-    return budget.minus(earlier).min(new Amount(Long.MAX_VALUE, Long.MAX_VALUE, dailyRoom));
+    return budget.min(new Amount(Long.MAX_VALUE, Long.MAX_VALUE, dailyRoom));
   }
 
   private @Nullable String overrun(Amount total, DailyRoom daily) {
-    Amount limit = budget.minus(earlier);
     if (total.cost() > daily.afterSpent()) {
       return "the statement would pass the user's daily_model_cost";
     }
-    if (total.calls() > limit.calls()) {
+    if (total.calls() > budget.calls()) {
       return "the statement would pass max_model_calls = " + budget.calls();
     }
-    if (total.tokens() > limit.tokens()) {
+    if (total.tokens() > budget.tokens()) {
       return "the statement would pass max_model_tokens = " + budget.tokens();
     }
-    if (total.cost() > limit.cost()) {
+    if (total.cost() > budget.cost()) {
       return "the statement would pass max_model_cost = "
           + BigDecimal.valueOf(budget.cost()).stripTrailingZeros().toPlainString();
     }

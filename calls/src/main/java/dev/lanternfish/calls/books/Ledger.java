@@ -18,19 +18,11 @@ final class Ledger {
   private final Map<Integer, HedgeBook> hedges = new HashMap<>();
 
   /** {@code rememberedMedians} outlives the ledger: one row alone has no median of its own. */
-  Ledger(
-      StatementContext statement,
-      CallStats earlier,
-      long maxHedgesPerSite,
-      Map<String, Double> rememberedMedians) {
+  Ledger(StatementContext statement, long maxHedgesPerSite, Map<String, Double> rememberedMedians) {
     this.statement = statement;
     this.maxHedgesPerSite = maxHedgesPerSite;
     this.rememberedMedians = rememberedMedians;
-    budget =
-        new BudgetBook(
-            statement.models().budget(),
-            new Amount(
-                earlier.calls(), earlier.inputTokens() + earlier.outputTokens(), earlier.cost()));
+    budget = new BudgetBook(statement.models().budget());
   }
 
   void record(long sequence, Reports.Report report) {

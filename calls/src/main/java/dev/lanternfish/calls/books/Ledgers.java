@@ -34,11 +34,10 @@ public final class Ledgers {
     this.costLeft = costLeft;
   }
 
-  public synchronized StatementCalls open(
-      StatementContext statement, CallStats earlier, long maxHedgesPerSite) {
-    Ledger ledger = new Ledger(statement, earlier, maxHedgesPerSite, rememberedMedians);
+  public synchronized StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
+    Ledger ledger = new Ledger(statement, maxHedgesPerSite, rememberedMedians);
     open.put(statement.id(), ledger);
-    return new Handle(ledger, earlier);
+    return new Handle(ledger);
   }
 
   private synchronized Reports.Grants grant(Reports batch) {
@@ -76,12 +75,10 @@ public final class Ledgers {
 
   private final class Handle implements StatementCalls {
     private final Ledger ledger;
-    private final CallStats earlier;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    Handle(Ledger ledger, CallStats earlier) {
+    Handle(Ledger ledger) {
       this.ledger = ledger;
-      this.earlier = earlier;
     }
 
     @Override
@@ -89,11 +86,6 @@ public final class Ledgers {
       synchronized (Ledgers.this) {
         return ledger.bySite();
       }
-    }
-
-    @Override
-    public CallStats total() {
-      return bySite().values().stream().reduce(earlier, CallStats::plus);
     }
 
     /** A node that does not answer keeps the figures of its last report. */

@@ -6,7 +6,6 @@ import dev.lanternfish.calls.StatementCalls;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.net.Peer;
@@ -118,7 +117,7 @@ final class RunningStatement implements Execution {
     if (statement.callsModels()) {
       boolean limited = !statement.plan.limitedSites().isEmpty() || statement.isPaced();
       long hedges = limited ? Math.ceilDiv(statement.limitSlack, 2) : Long.MAX_VALUE;
-      calls = statement.node.calls().open(statement.context, CallStats.ZERO, hedges);
+      calls = statement.node.calls().open(statement.context, hedges);
     }
   }
 
