@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * whose input is in order puts out rows before that input ends, and a LIMIT can stop it.
  */
 public final class Runs implements Stage {
-  /** An aggregate may read this share more rows than it needs, so a long search speeds up. */
-  private static final double READ_AHEAD = 0.25;
+  /** It may ask for this share more rows than it has had, so that a long search speeds up. */
+  private static final double READ_AHEAD = 0.5;
 
   private final RowOrder keys;
   private final Supplier<Stage> stages;
@@ -36,9 +36,16 @@ public final class Runs implements Stage {
     this.stages = stages;
   }
 
-  /** For a stage that puts out each of its rows. Only a later row shows that a run has ended. */
+  /**
+   * For a stage that puts out each of its rows. Only a later row shows that a run has ended. Many
+   * rows in few pages may all stem from one answer, so they are no reason to read far ahead.
+   */
   public Operator ofRows() {
-    return paced(lacking -> Math.max(lacking - runRows, Math.max(1, runPages / 2)));
+    return paced(
+        lacking ->
+            Math.max(
+                lacking - runRows,
+                Math.max(1, (long) (Math.min(runRows, runPages * runPages) * READ_AHEAD))));
   }
 
   /** For a stage that puts out one row. */

@@ -142,9 +142,12 @@ public final class PaceCalls {
   /** Sorts the rows into their groups, if the LIMIT is expected to leave out most of those. */
   private Optional<Paced> throughGroups(Rel.Aggregate aggregate, List<Ordering> order) {
     List<Ordering> ofGroups = known(aggregate.input(), substitute(order, aggregate.keys()));
-    if (aggregate.keys().isEmpty()
-        || ofGroups.size() < order.size()
-        || estimator.of(aggregate).rows() / 2 < limit.rowsRead()) {
+    Estimate input = estimator.of(aggregate.input());
+    List<Term> counted =
+        aggregate.keyValues().stream()
+            .filter(key -> input.of(key).basis() != Estimate.Basis.GUESS)
+            .toList();
+    if (ofGroups.size() < order.size() || input.distinct(counted) / 2 < limit.rowsRead()) {
       return Optional.empty();
     }
     List<Ordering> ofRows =

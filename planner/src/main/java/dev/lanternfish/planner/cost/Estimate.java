@@ -18,17 +18,26 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
   private static final double FIXED_WIDTH_BYTES = 8;
   private static final double GUESSED_TEXT_BYTES = 100;
 
+  public enum Basis {
+    /** A table's bounds, or a sample that showed every value. */
+    COUNT,
+    /** A table's column with too many values to count. */
+    MANY,
+    /** The values are computed, and may be far fewer. */
+    GUESS
+  }
+
   /**
    * The values of one column, as its table has them before any filter.
    *
    * @param distinct at most; the table's rows if nothing better is known
-   * @param distinctKnown whether {@code distinct} is more than that bound
+   * @param basis what {@code distinct} rests on
    * @param tableRows the rows of the table that the column comes from
    * @param min NaN if unknown, as is {@code max}
    */
   public record Values(
       double distinct,
-      boolean distinctKnown,
+      Basis basis,
       double tableRows,
       double nullFraction,
       double bytes,
@@ -37,7 +46,8 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
       Map<String, Double> shares) {
     /** Values that no table's statistics describe. */
     static Values derived(double distinct, double tableRows, double bytes) {
-      return new Values(distinct, false, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of());
+      return new Values(
+          distinct, Basis.GUESS, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of());
     }
 
     static Values unknown(SqlType type, double rows) {

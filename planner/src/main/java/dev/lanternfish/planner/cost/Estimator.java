@@ -137,7 +137,7 @@ public final class Estimator {
     boolean known = !Double.isNaN(distinct);
     return new Estimate.Values(
         known ? Math.clamp(distinct, 1, rows) : rows,
-        known,
+        known ? Estimate.Basis.COUNT : Estimate.Basis.MANY,
         rows,
         Double.isNaN(column.nullFraction()) ? 0 : column.nullFraction(),
         Double.isNaN(column.averageBytes())

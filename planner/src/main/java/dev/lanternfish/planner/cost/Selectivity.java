@@ -96,7 +96,9 @@ public final class Selectivity {
   private static double ofEquality(List<Term> operands, Estimate input) {
     Estimate.Values values = input.of(operands.getFirst());
     double even =
-        values.distinctKnown() ? 1 / values.distinct() : Math.max(EQUALITY, 1 / values.distinct());
+        values.basis() == Estimate.Basis.COUNT
+            ? 1 / values.distinct()
+            : Math.max(EQUALITY, 1 / values.distinct());
     return Math.min(
         1,
         operands.stream()

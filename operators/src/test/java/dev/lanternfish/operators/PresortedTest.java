@@ -1,0 +1,65 @@
+package dev.lanternfish.operators;
+
+import static dev.lanternfish.operators.Tasks.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.operators.Tasks.Memory;
+import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.SortKey;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sorts whose input is in order by the first keys already. */
+class PresortedTest {
+  private static final List<SqlType> TYPES = List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT);
+  private static final SortKey FIRST = new SortKey(0, true, true);
+  private static final Comparator<List<Object>> BY_FIRST =
+      Comparator.comparing(row -> -(Long) row.getFirst());
+
+  @AutoClose private final Tasks tasks = new Tasks();
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @EnumSource
+  void aJoinKeepsTheOrderOfItsLeftSideEvenIfItSpills(Memory memory) {
+    PlanNode left = new Sort(tasks.input(TYPES, rows(3000, 3000, 0)), List.of(FIRST));
+    Join join =
+        new Join(
+            Join.Kind.INNER,
+            left,
+            tasks.input(TYPES, rows(6000, 3000, 500)),
+            List.of(new Join.Key(0, 0, false)),
+            null);
+    assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), memory, dir))
+        .hasSize(6000)
+        .isSortedAccordingTo(BY_FIRST);
+    assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 3000, 20_000})
+  void eachRunOfTiesIsSorted(int runs) {
+    List<List<Object>> rows = rows(20_000, runs, 100);
+    PlanNode input = new Sort(tasks.input(TYPES, rows), List.of(FIRST));
+    Sort sort = new Sort(input, List.of(FIRST, new SortKey(1, true, true)), 1);
+    assertThat(tasks.run(sort, Memory.SCARCE, dir))
+        .isEqualTo(
+            rows.stream().sorted(BY_FIRST.thenComparing(row -> -(Long) row.get(1))).toList());
+  }
+
+  private static List<List<Object>> rows(int count, int keys, int textLength) {
+    return LongStream.range(0, count)
+        .mapToObj(n -> row(n % keys, n, "x".repeat(textLength)))
+        .toList();
+  }
+}
