@@ -29,10 +29,17 @@ public final class Jvm {
           "-XX:MaxHeapFreeRatio=100",
           "-XX:+UseTransparentHugePages");
 
+  /**
+   * Every node compiles the same deep library code, and inlining less of it halves the time that
+   * takes. The compiled code is as fast, since the loops that matter are shallow.
+   */
+  private static final List<String> INLINING =
+      List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800", "-XX:FreqInlineSize=120");
+
   private Jvm() {}
 
   public static List<String> forNode(NodeMemory memory) {
-    return Stream.of(COMMON, memory.jvmOptions(), NODE).flatMap(List::stream).toList();
+    return Stream.of(COMMON, memory.jvmOptions(), NODE, INLINING).flatMap(List::stream).toList();
   }
 
   /** Short pauses, since a gateway that is slow to acknowledge requests slows their senders. */
