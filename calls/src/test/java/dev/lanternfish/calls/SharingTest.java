@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,37 @@ class SharingTest extends CallsFixture {
     assertThat(first.cost()).isCloseTo(bill.bill, Offset.offset(1e-12));
     assertThat(run(NO_HEDGING, summarize(), TEXTS))
         .isEqualTo(new CallStats(0, 0, 0, 0, 300, 0, 0, 0));
+  }
+
+  @Test
+  void aReplayThatAsksByKeyStillPaysForNewInputsOnce() {
+    List<String> stored = rows("stored", 2000);
+    List<String> more = rows("more", 200);
+    run(NO_HEDGING, summarize(), stored);
+    run(NO_HEDGING, summarize(), more);
+    Statement replay = statement();
+    assertAnswered(stored, replay.askAll(summarize(), stored));
+
+    List<String> mixed = Stream.of(TEXTS, more, TEXTS).flatMap(List::stream).toList();
+    assertAnswered(mixed, replay.askAll(summarize(), mixed));
+
+    CallStats stats = replay.finish();
+    assertThat(List.of(stats.calls(), stats.sharedCalls(), stats.cacheHits()))
+        .containsExactly(300L, 300L, 2200L);
+    assertThat(gateway.stats().arrivals).isEqualTo(2500);
+  }
+
+  @Test
+  void askingByKeyFindsNothingOlderThanAStatementWithTheCacheOff() {
+    List<String> own = rows("own", 2000);
+    run(NO_HEDGING, summarize(), TEXTS);
+    Statement statement = statement(settings(false, false, ModelSettings.Budget.UNLIMITED));
+    assertAnswered(own, statement.askAll(summarize(), own));
+    assertAnswered(own, statement.askAll(summarize(), own));
+
+    assertAnswered(TEXTS, statement.askAll(summarize(), TEXTS));
+
+    assertThat(statement.finish().calls()).isEqualTo(2300);
   }
 
   @Test

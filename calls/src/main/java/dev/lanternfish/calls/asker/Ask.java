@@ -18,6 +18,9 @@ final class Ask extends CompletableFuture<Answer> {
 
   int id;
 
+  /** Once an owner has given it back, it always takes its text along. */
+  boolean returned;
+
   Ask(Inquiry inquiry, Question question, CallKey key, Slice text) {
     this.inquiry = inquiry;
     this.question = question;

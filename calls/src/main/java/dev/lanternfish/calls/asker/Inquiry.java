@@ -27,6 +27,9 @@ final class Inquiry {
   /** Reports of an outage that are further apart than this are of different outages. */
   private static final long OUTAGE_GAP = TimeUnit.SECONDS.toNanos(8);
 
+  /** After so many free answers in a row, asks leave their texts behind. */
+  private static final int FREE_BEFORE_PEEKING = 1024;
+
   final Caller caller;
   final CallSite site;
   final AtomicLong paidAnswers = new AtomicLong();
@@ -36,6 +39,7 @@ final class Inquiry {
   private volatile @Nullable Question latest;
   private volatile @Nullable Tally tally;
   private @Nullable Account account;
+  private long freeInARow;
   private boolean inOutage;
   private long outageStart;
   private long outageHeardAt;
@@ -104,8 +108,20 @@ final class Inquiry {
     }
   }
 
+  boolean isReplaying() {
+    return freeInARow >= FREE_BEFORE_PEEKING;
+  }
+
+  /** Its owner needs the text, or has lost the shard. */
+  void returned(Ask ask) {
+    freeInARow = 0;
+    ask.returned = true;
+    route(ask);
+  }
+
   void answered(Ask ask, Frame.Answered frame) {
     inOutage = false;
+    freeInARow = frame.source() == Frame.Source.PAID ? 0 : freeInARow + 1;
     if (frame.source() == Frame.Source.PAID) {
       paidAnswers.incrementAndGet();
       caller.waited(frame.queueMillis());

@@ -61,8 +61,13 @@ final class Lane {
       ask.lane = this;
       ask.id = ++lastId;
       sent.put(ask.id, ask);
-      link.write(new Frame.Ask(id, ask.id, ask.key, ask.text));
-      bytes += FRAME_BYTES + ask.text.length();
+      bytes += FRAME_BYTES;
+      if (inquiry.isReplaying() && !ask.returned) {
+        link.write(new Frame.Peek(id, ask.id, ask.key));
+      } else {
+        link.write(new Frame.Ask(id, ask.id, ask.key, ask.text));
+        bytes += ask.text.length();
+      }
     }
     return false;
   }
@@ -92,7 +97,7 @@ final class Lane {
       window = sent.size();
       unsent.add(ask);
     } else {
-      inquiry.route(ask);
+      inquiry.returned(ask);
     }
   }
 

@@ -7,14 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One site's new flights on their way to the answer store. Those that would only join a long queue
- * go together, which saves waking the store's thread for each message.
+ * One site's look-ups on their way to the answer store. While a miss would only join a long queue
+ * they go together, which saves waking the store's thread for each message.
  */
 final class Lookups implements Flusher.Flushable {
   private final AnswerStore answers;
   private final Shelf shelf;
   private final Flusher flusher;
-  private final List<Flight> held = new ArrayList<>();
+  private final List<AnswerStore.Lookup> held = new ArrayList<>();
 
   Lookups(AnswerStore answers, Shelf shelf, Flusher flusher) {
     this.answers = answers;
@@ -22,18 +22,18 @@ final class Lookups implements Flusher.Flushable {
     this.flusher = flusher;
   }
 
-  void add(Flight flight, int queued) {
+  void add(AnswerStore.Lookup lookup, int queued) {
     if (queued == 0 && held.isEmpty()) {
-      answers.lookUp(shelf, flight);
+      answers.lookUp(shelf, lookup);
     } else {
-      held.add(flight);
+      held.add(lookup);
       flusher.schedule(this, held.size(), queued);
     }
   }
 
   @Override
   public void flush() {
-    held.forEach(flight -> answers.lookUp(shelf, flight));
+    held.forEach(lookup -> answers.lookUp(shelf, lookup));
     held.clear();
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A node's owning side. It takes asks for any shard, up to a bound in bytes. */
 public final class Owner {
@@ -69,6 +70,7 @@ public final class Owner {
   private void receive(AskerLink link, Frame.ToOwner frame, long now) {
     switch (frame) {
       case Frame.Ask ask -> ask(link.inlet(ask.lane()), ask, now);
+      case Frame.Peek peek -> peek(link.inlet(peek.lane()), peek, now);
       case Frame.Open open -> link.inlets.put(open.lane(), new Inlet(open, link));
       case Frame.Options(int lane, List<String> options) -> link.inlet(lane).use(options);
       case Frame.Withdraw(int lane, int id) -> {
@@ -96,14 +98,10 @@ public final class Owner {
   }
 
   private void ask(Inlet inlet, Frame.Ask ask, long now) {
-    Site site = inlet.site(this);
-    if (site.failure() instanceof SqlException failure) {
-      inlet.fail(failure);
-      return;
-    }
     Flight flight = flights.get(ask.key());
-    if (!admits(site.tenant, flight == null ? Flight.bytes(ask.text().length()) : Waiter.BYTES)) {
-      inlet.send(new Frame.Returned(inlet.lane, ask.id(), true));
+    Site site =
+        enter(inlet, ask.id(), flight == null ? Flight.bytes(ask.text().length()) : Waiter.BYTES);
+    if (site == null) {
       return;
     }
     if (flight == null) {
@@ -113,6 +111,35 @@ public final class Owner {
       site.lookUp(flight);
     }
     flight.join(new Waiter(inlet, ask.id(), site, flight, now));
+  }
+
+  private void peek(Inlet inlet, Frame.Peek peek, long now) {
+    Site site = enter(inlet, peek.id(), Peek.BYTES);
+    if (site == null) {
+      return;
+    }
+    if (flights.get(peek.key()) instanceof Flight flight) {
+      flight.join(new Waiter(inlet, peek.id(), site, flight, now));
+    } else {
+      site.tenant.startPeek();
+      site.lookUp(new Peek(inlet, peek.id(), site, peek.key()));
+    }
+  }
+
+  /**
+   * The site of an ask that needs so many bytes, or null once the asker is told why it has none.
+   */
+  private @Nullable Site enter(Inlet inlet, int id, long size) {
+    Site site = inlet.site(this);
+    if (site.failure() instanceof SqlException failure) {
+      inlet.fail(failure);
+      return null;
+    }
+    if (!admits(site.tenant, size)) {
+      inlet.send(new Frame.Returned(inlet.lane, id, true));
+      return null;
+    }
+    return site;
   }
 
   /** A statement that holds nothing gets in whatever its size, so that none waits for ever. */

@@ -79,8 +79,8 @@ final class Site {
     return latestPrompt;
   }
 
-  void lookUp(Flight flight) {
-    lookups.add(flight, backlog());
+  void lookUp(AnswerStore.Lookup lookup) {
+    lookups.add(lookup, backlog());
   }
 
   /** How the statement may use a stored answer, or null if it may not. */

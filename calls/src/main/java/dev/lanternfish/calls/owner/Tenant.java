@@ -23,6 +23,7 @@ final class Tenant implements Account.Spender {
   final Map<CallSite, Site> sites = new HashMap<>();
   private final Owner owner;
   private long bytes;
+  private long peeks;
   private long fedAt = System.nanoTime();
 
   Tenant(Owner owner, Account account) {
@@ -50,6 +51,21 @@ final class Tenant implements Account.Spender {
     owner.hold(change);
   }
 
+  void startPeek() {
+    peeks++;
+    hold(Peek.BYTES);
+  }
+
+  /** False if the statement has ended meanwhile, and its memory was given back then. */
+  boolean endPeek() {
+    if (account.hasEnded()) {
+      return false;
+    }
+    peeks--;
+    hold(-Peek.BYTES);
+    return true;
+  }
+
   @Override
   public long backlog() {
     long backlog = 0;
@@ -73,6 +89,7 @@ final class Tenant implements Account.Spender {
   public void end() {
     List.copyOf(sites.values()).forEach(Site::end);
     sites.clear();
+    hold(-peeks * Peek.BYTES);
     owner.forget(this);
   }
 }

@@ -23,6 +23,9 @@ public sealed interface Frame {
 
   record Ask(int lane, int id, CallKey key, Slice text) implements ToOwner {}
 
+  /** An ask without its text. It is returned unless its answer is stored or being fetched. */
+  record Peek(int lane, int id, CallKey key) implements ToOwner {}
+
   record Withdraw(int lane, int id) implements ToOwner {}
 
   /** Wants the ask back, unless its request is at the gateway: its shard has moved. */

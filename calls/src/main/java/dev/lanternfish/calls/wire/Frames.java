@@ -19,12 +19,13 @@ import java.util.List;
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
   /** The name carries the version, so that nodes of different releases never misread each other. */
-  public static final Topic TOPIC = new Topic("calls-1");
+  public static final Topic TOPIC = new Topic("calls-2");
 
   private enum Tag {
     OPEN,
     OPTIONS,
     ASK,
+    PEEK,
     WITHDRAW,
     RECALL,
     CLOSE,
@@ -45,14 +46,11 @@ public final class Frames {
   static void write(ByteBuf out, Frame frame) {
     switch (frame) {
       case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
-          start(out, Tag.ASK, lane)
-              .writeInt(id)
-              .writeLong(key.first())
-              .writeLong(key.second())
-              .writeLong(key.third())
-              .writeLong(key.fourth())
+          key(start(out, Tag.ASK, lane).writeInt(id), key)
               .writeInt(text.length())
               .writeBytes(text.byteArray(), text.byteArrayOffset(), text.length());
+      case Frame.Peek(int lane, int id, CallKey key) ->
+          key(start(out, Tag.PEEK, lane).writeInt(id), key);
       case Frame.Answered answered -> answered(out, answered);
       case Frame.Open(int lane, StatementContext statement, CallSite site) ->
           bytes(bytes(start(out, Tag.OPEN, lane), Json.write(statement)), Json.write(site));
@@ -99,12 +97,8 @@ public final class Frames {
 
   private static Frame read(Tag tag, int lane, ByteBuf in) {
     return switch (tag) {
-      case ASK ->
-          new Frame.Ask(
-              lane,
-              in.readInt(),
-              new CallKey(in.readLong(), in.readLong(), in.readLong(), in.readLong()),
-              Slices.wrappedBuffer(bytes(in)));
+      case ASK -> new Frame.Ask(lane, in.readInt(), key(in), Slices.wrappedBuffer(bytes(in)));
+      case PEEK -> new Frame.Peek(lane, in.readInt(), key(in));
       case VALUE, ROW_FAILURE ->
           new Frame.Answered(
               lane,
@@ -133,6 +127,17 @@ public final class Frames {
 
   private static ByteBuf start(ByteBuf out, Tag tag, int lane) {
     return out.writeByte(tag.ordinal()).writeInt(lane);
+  }
+
+  private static ByteBuf key(ByteBuf out, CallKey key) {
+    return out.writeLong(key.first())
+        .writeLong(key.second())
+        .writeLong(key.third())
+        .writeLong(key.fourth());
+  }
+
+  private static CallKey key(ByteBuf in) {
+    return new CallKey(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }
 
   private static ByteBuf bytes(ByteBuf out, byte[] bytes) {

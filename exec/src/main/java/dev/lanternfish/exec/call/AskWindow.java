@@ -24,11 +24,11 @@ final class AskWindow {
 
   private static final double CEILING_SECONDS = 120;
 
-  /**
-   * Stored answers say nothing about the quota, so they open the window only this far. While no
-   * other kind comes it is also no wider, since more rows would only fall out of the CPU's caches.
-   */
+  /** Stored answers say nothing about the quota, so they open the window only this far. */
   private static final long REPLAY_ROWS = 2048;
+
+  /** While no answer is paid for, more rows than this would only give the collector work. */
+  private static final long MOST_REPLAY_ROWS = 8192;
 
   private static final double GUESSED_REQUESTS_PER_SECOND = 1000;
   private static final double GUESSED_TOKENS_PER_ROW = 200;
@@ -77,8 +77,8 @@ final class AskWindow {
   }
 
   long rows() {
-    boolean replaying = freeInARow >= REPLAY_ROWS;
-    return (long) (replaying ? Math.min(rows, Math.max(subBatch, REPLAY_ROWS)) : rows);
+    boolean replaying = freeInARow >= MOST_REPLAY_ROWS;
+    return (long) (replaying ? Math.min(rows, Math.max(subBatch, MOST_REPLAY_ROWS)) : rows);
   }
 
   /**

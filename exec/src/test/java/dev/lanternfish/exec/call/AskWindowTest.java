@@ -29,15 +29,19 @@ class AskWindowTest {
 
   @Test
   void narrowsDuringAReplayUntilAnAnswerIsPaidFor() {
-    window.answered(FLOOR, 0, FLOOR, 0);
-    assertThat(window.rows()).isEqualTo(2048);
+    AskWindow wide = new AskWindow(240_000, 8, 16);
+    wide.answered(10_000, 0, 45_000, 0);
+    assertThat(wide.rows()).isEqualTo(8192);
 
-    window.answered(100, 1, 2048, 0);
-    assertThat(window.rows()).isEqualTo(FLOOR);
+    wide.answered(100, 1, 8192, 0);
+    assertThat(wide.rows()).isEqualTo(45_000);
   }
 
   @Test
   void storedAnswersOpenOnlyASmallWindow() {
+    window.answered(FLOOR, 0, FLOOR, 0);
+    assertThat(window.rows()).isEqualTo(FLOOR);
+
     AskWindow small = new AskWindow(50, 80, 16);
     for (int round = 0; round < 100; round++) {
       small.answered(small.rows(), 0, small.rows(), 0);
