@@ -98,6 +98,12 @@ public final class Behavior {
   boolean resetWholeConnection;
 
   @Option(
+      names = "--refuse-streams",
+      arity = "0..1",
+      description = "On HTTP/2, reset with REFUSED_STREAM, which says that nothing was processed.")
+  boolean refuseStreams;
+
+  @Option(
       names = "--true-percent",
       description = "Percentage of inputs for which a yes/no answer is yes.")
   int truePercent = 20;

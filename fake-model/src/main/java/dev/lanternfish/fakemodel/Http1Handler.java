@@ -49,9 +49,7 @@ final class Http1Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
                     HttpResponseStatus.valueOf(reply.status()),
                     Unpooled.wrappedBuffer(reply.body()));
             response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
-            if (!reply.retryAfter().isEmpty()) {
-              response.headers().set(HttpHeaderNames.RETRY_AFTER, reply.retryAfter());
-            }
+            reply.headers().forEach(response.headers()::set);
             HttpUtil.setContentLength(response, reply.body().length);
             HttpUtil.setKeepAlive(response, !retire);
             context.writeAndFlush(response);

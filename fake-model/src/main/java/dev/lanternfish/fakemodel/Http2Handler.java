@@ -122,9 +122,7 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
           new DefaultHttp2Headers(false)
               .status(Integer.toString(reply.status()))
               .set(HttpHeaderNames.CONTENT_TYPE, "application/json");
-      if (!reply.retryAfter().isEmpty()) {
-        headers.set(HttpHeaderNames.RETRY_AFTER, reply.retryAfter());
-      }
+      reply.headers().forEach(headers::set);
       context.write(new DefaultHttp2HeadersFrame(headers).stream(id));
       context.writeAndFlush(
           new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(reply.body()), true).stream(id));
@@ -137,7 +135,11 @@ final class Http2Handler extends ChannelInboundHandlerAdapter {
         context.channel().setOption(ChannelOption.SO_LINGER, 0);
         context.pipeline().firstContext().close();
       } else {
-        context.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.INTERNAL_ERROR).stream(id));
+        Http2Error error =
+            service.behavior().refuseStreams
+                ? Http2Error.REFUSED_STREAM
+                : Http2Error.INTERNAL_ERROR;
+        context.writeAndFlush(new DefaultHttp2ResetFrame(error).stream(id));
       }
     }
   }

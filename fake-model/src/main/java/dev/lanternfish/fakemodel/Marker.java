@@ -12,6 +12,8 @@ public enum Marker {
   HUGEROW,
   /** 500. */
   BROKENROW,
+  /** 500 with x-should-retry: false. */
+  NORETRYROW,
   /** 200 with finish_reason content_filter and no content. */
   FILTEREDROW,
   /** 200 with a refusal and no content. */

@@ -119,6 +119,8 @@ final class ModelService {
         return Refusal.CONTENT_FILTER;
       } else if (question.markers.contains(Marker.HUGEROW)) {
         return Refusal.TOO_LARGE;
+      } else if (question.markers.contains(Marker.NORETRYROW)) {
+        return Refusal.NO_RETRY;
       }
       return happens(rules.share429) ? Refusal.RATE_LIMIT : Refusal.NONE;
     }
@@ -153,10 +155,10 @@ final class ModelService {
         exchange.reset();
       } else if (happens(rules.shareMalformed)) {
         record.failed(question, "malformed");
-        exchange.send(new Reply(200, Arrays.copyOf(answer, answer.length / 2), ""));
+        exchange.send(Reply.ok(Arrays.copyOf(answer, answer.length / 2)));
       } else {
         record.answered(question, rules);
-        exchange.send(new Reply(200, answer, ""));
+        exchange.send(Reply.ok(answer));
       }
     }
 

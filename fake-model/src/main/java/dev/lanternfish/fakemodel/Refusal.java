@@ -30,6 +30,7 @@ enum Refusal {
   CONTENT_FILTER(400, "invalid_request_error", "content_filter", "The prompt was filtered"),
   TIMEOUT(408, "timeout", "timeout", "The request timed out"),
   SERVER_ERROR(500, "server_error", "server_error", "The server had an error"),
+  NO_RETRY(500, "server_error", "server_error", "The server cannot answer this"),
   NOT_IMPLEMENTED(501, "not_supported_error", "not_supported", "This server does not support that"),
   PROXY_PAGE(502, "", "", "<html><body><h1>502 Bad Gateway</h1></body></html>"),
   UNAVAILABLE(503, "server_error", "unavailable", "The server is busy");
@@ -56,7 +57,7 @@ enum Refusal {
 
   Reply reply(Behavior behavior, String detail) {
     if (this == PROXY_PAGE) {
-      return new Reply(status, message.getBytes(StandardCharsets.UTF_8), "");
+      return new Reply(status, message.getBytes(StandardCharsets.UTF_8), Map.of());
     }
     Map<String, Object> error =
         Map.of(
@@ -64,7 +65,15 @@ enum Refusal {
             "type", type,
             "param", this == UNSUPPORTED_PARAMETER ? behavior.rejectParameter : "",
             "code", behavior.integerErrorCodes ? status : code);
-    return new Reply(
-        status, Json.write(Map.of("error", error)), status == 429 ? behavior.retryAfter : "");
+    return new Reply(status, Json.write(Map.of("error", error)), headers(behavior));
+  }
+
+  private Map<String, String> headers(Behavior behavior) {
+    if (this == NO_RETRY) {
+      return Map.of("x-should-retry", "false");
+    }
+    return status == 429 && !behavior.retryAfter.isEmpty()
+        ? Map.of("retry-after", behavior.retryAfter)
+        : Map.of();
   }
 }

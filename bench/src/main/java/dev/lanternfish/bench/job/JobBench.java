@@ -51,7 +51,7 @@ public final class JobBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     if (badNight) {
       options.coordinators = Math.max(2, options.coordinators);
-      options.behavior.put("share_500", 0.01);
+      options.behavior.put("share_500", "0.01");
     }
     try (Rig rig = new Rig(options)) {
       run(rig, "digest");

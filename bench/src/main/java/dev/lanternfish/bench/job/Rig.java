@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -45,7 +47,10 @@ final class Rig implements AutoCloseable {
       gateway = new FakeModelClient(options.gateway);
     }
     gateway.configure(Map.of("quota", options.quota));
-    gateway.configure(options.behavior);
+    gateway.configure(
+        Maps.transformValues(
+            options.behavior,
+            text -> Doubles.tryParse(text) instanceof Double number ? number : text));
     if (options.connect == null) {
       ClusterShape shape =
           ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)

@@ -71,7 +71,7 @@ public final class RigOptions {
   @Option(
       names = "--behavior",
       description = "An option of the model service, such as tail_share=0.")
-  Map<String, Double> behavior = new LinkedHashMap<>();
+  Map<String, String> behavior = new LinkedHashMap<>();
 
   @Option(
       names = "--connect",
