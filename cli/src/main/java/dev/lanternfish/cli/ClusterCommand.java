@@ -82,7 +82,7 @@ final class ClusterCommand {
               requireNonNullElse(coordinators, last.coordinators()),
               requireNonNullElse(port, last.port()),
               new NodeConfig.Store(
-                  requireNonNullElse(store, last.store().location()),
+                  store != null ? absolute(store) : last.store().location(),
                   s3Endpoint != null ? s3Endpoint : last.store().s3Endpoint()),
               requireNonNullElse(workerMemory, last.workerMemory()),
               requireNonNullElse(coordinatorMemory, last.coordinatorMemory())));
@@ -93,6 +93,13 @@ final class ClusterCommand {
               first.sqlPort(), dir.toAbsolutePath().normalize().resolve("env"));
       out().printf("The console is at http://127.0.0.1:%d%n", first.httpPort());
       return 0;
+    }
+
+    /** A later start may be from another working directory. */
+    private static String absolute(String store) {
+      return store.matches("[a-z0-9]+:/.*")
+          ? store
+          : Path.of(store).toAbsolutePath().normalize().toString();
     }
   }
 

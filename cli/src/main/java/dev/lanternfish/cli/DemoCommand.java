@@ -1,5 +1,7 @@
 package dev.lanternfish.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -41,6 +43,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
+    checkArgument(quota >= 1, "--quota must be at least 1");
     Tickets tickets =
         Tickets.of(rows != null ? rows : quota * 40 * MONTHS, 1, MONTHS, Tickets.Placement.NATURAL);
     System.out.printf(

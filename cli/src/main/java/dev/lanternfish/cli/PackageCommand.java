@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -30,8 +31,9 @@ final class PackageCommand implements Callable<Integer> {
       tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
       add(tar, home.resolve("lanternfish"), folder.resolve("bin/lanternfish"));
       add(tar, home.resolve("cli/target/lib"), folder.resolve("lib"));
-      add(tar, home.resolve("README.md"), folder.resolve("README.md"));
-      add(tar, home.resolve("docs"), folder.resolve("docs"));
+      for (String pages : List.of("README.md", "docs", "journal")) {
+        add(tar, home.resolve(pages), folder.resolve(pages));
+      }
     }
     System.out.println(tarball);
     return 0;

@@ -81,6 +81,23 @@ class ClusterCommandTest {
     assertThat(cluster("up", "--workers=1", port)).isZero();
   }
 
+  @Test
+  void aRelativeStoreIsRememberedByItsWholePath() throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    Path store = scratch.dir().toRealPath().resolve("data");
+
+    assertThat(
+            cluster(
+                "up",
+                "--workers=1",
+                port,
+                "--store=" + Path.of("").toAbsolutePath().relativize(store)))
+        .isZero();
+
+    assertThat(scratch.cluster().shape().orElseThrow().store().location())
+        .isEqualTo(store.toString());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "--workers=0, at least one worker",
