@@ -48,6 +48,21 @@ So MinIO is what we test against. The start-up race would catch Garage and would
 - Entries are never deleted: a paused writer could win a deleted number. They also hold the old values, so any earlier
   version can be rebuilt, and a job's snapshot is one number.
 
+## Whether to prune the log
+
+One process made a million commits to a catalog of 50 keys, in a directory in memory, so that the disk hid nothing.
+
+| commits so far | a commit | opening the catalog (median of 9) | finding the version at a time |
+|---|---|---|---|
+| 10,099 | 0.047 ms | 2.3 ms | 0.05 ms |
+| 100,099 | 0.037 ms | 2.2 ms | 0.07 ms |
+| 1,000,099 | 0.033 ms | 1.5 ms | 0.06 ms |
+
+The directory then took 3.9 GB. A real coordinator with one job wrote 22 entries in 58 s, of 0.6 to 1.2 kB. So the cost
+is space alone, and small beside the tables. The keeper's ledgers are pruned, and a winner there lists the folder to see
+that its number is the newest. For the catalog that would be one more request in every commit, and a writer that paused
+between its put and that check could no longer tell a real win from a deleted number. The log stays whole.
+
 ## What went wrong
 
 - The trial had shown MinIO closing the connection after a 412, and we left that to the SDK's retries. One local MinIO
