@@ -25,8 +25,10 @@ Seed 25919 was traced: the owner had its whole grant, and requests of a tenth of
 - On 80 machines, a busy coordinator told workers that a new statement had ended. The grant was a task queued on the
   control thread, and a worker's query overtook it. The simulation ran queued tasks at once. With tasks delayed by up to
   20 ms, 47 of 50 schedules showed the bug.
-- It sends one request at a time and leaves late writes out of its count, so it could not show that a gathered write
-  was larger than the slack. A real SIGSTOP did.
+- It sent one request at a time and left late writes out of its count, so it could not show that a gathered write was
+  larger than the slack. A real SIGSTOP did. It now gathers writes, freezes owners just before one, and counts them.
+- It judged per-minute limits by their mean and their worst window, and its senders looked for a free slot every 1 to
+  2 ms. Real runs showed a gap in each minute, and empty slots; see [the quota](quota-scheme.md#what-real-processes-showed).
 - Each coordinator has one committer, so the catalog's batching of concurrent commits is not simulated.
 
 ## Does it catch bugs?

@@ -86,15 +86,47 @@ The first version is in `bab7dea`. Its weak cases, and what they became:
   excess was learned as noise.
 - The case of 50 of 100 stays marginal: over 12 seeds, 91% used on average and 86% at worst, and up to 1.06% refused.
 
-On four real workers at 2,000 requests/s with the limit halved, 203 requests were refused in the first 10 s and 9 of
-24,000 in the next 25 s. The full rate was back 17 s after the limit lifted.
-
 ## The slack for a frozen process
 
 The first slack was a thousandth of the quota, on the guess that a freeze would hardly ever land between the lease check
 and the write. The first SIGSTOP of a real worker, on an overloaded machine, gave 507 requests in a second against a
 quota of 501, which is 8 over what was dealt and exactly one gathered write. A write now holds no more requests than the
 slack, and the slack grows to 8 by 2,000 requests/s. Twelve more freezes, over HTTP/1.1 and HTTP/2, put no second over.
+
+That slack covers one owner. `FrozenOwnersTest` freezes every owner before a full write, then their successors, and wakes
+them all at once. It shows the requests in the window in which they wake:
+
+| quota; owners frozen | slack for one write | **a write kept for each lost owner** |
+|---|---|---|
+| 15,000/s; 30 | 14,992 | 14,796 |
+| 15,000/s; 60 | 15,323 | 14,860 |
+| 50/s; 5 | 54 | 49 |
+| 600 a minute; 5 | 601 | 591 |
+
+- A slack for all 30 owners is 240 requests. With that many held back, 97.5% of the quota is used, which misses 98%, and
+  it still would not cover their successors. Smaller writes would shrink it, for more system calls. Neither was built.
+- We know of no way to have the kernel refuse a write to a TCP socket after a deadline.
+- A late write does harm only once the keeper has dealt its permits to another. So the keeper keeps one write's worth of
+  a lost owner's share, which costs nothing while all are well. It cannot tell a frozen node from a destroyed one, so
+  that ends after ten minutes, and takes at most a tenth of a limit: one dead worker must not stop a quota of 1 a second.
+
+## What real processes showed
+
+Mean use of per-minute limits was as simulated. Two other things were not.
+
+- **A gap in every minute.** The token pacer made good up to 1 s, so a job began with a burst of 3,196 requests in a
+  second, against 1,470. A minute later the window was full early, and one second had 90. The wait earned the next burst.
+  In the simulation a second held 10% to 200% of an even share.
+
+  | token catch-up | a second's share | mean and worst use over 500 fault schedules with heavy requests |
+  |---|---|---|
+  | 1 s | 10% to 200% | 98.1%, 81% |
+  | 40 ms | 96% to 104% | 97.6%, 83% |
+  | **40 ms, or 1 s just after the window was full** | 97% to 104% | 98.0%, 89% |
+
+  The worst cases are single seeds, and partly chance. The real run's emptiest second then had about 80% of its neighbours'.
+- **Empty slots.** The dispatcher slept 10 ms when it got no permit. With `max_in_flight = 32` and answers in 50 ms, 90.9%
+  of the slots were in use. Waking it when a request ends made that 99.6%, for the same CPU.
 
 ## The guard
 
