@@ -71,7 +71,10 @@ async function refresh() {
   show("#statements", workTable(records(view.statements), [], (row) => call("cancel-statement", { id: row.query_id }), "No statements."));
   show("#spend", table(records(view.spend), [["User", (row) => row.user_name], ["Model", (row) => row.model], ...usage], "Nothing spent."));
   const load = [number("Calls in flight", "calls_in_flight"), number("Buffered", "buffered_bytes", megabytes), number("Heap", "heap_used_bytes", megabytes)];
-  show("#nodes", table(records(view.nodes), [["Name", (row) => row.name], ["State", state], ...load], "No nodes."));
+  const missing = view.missingNodes.map((node) =>
+    element("p", { className: node.state }, `${node.name}: ${node.state} at ${new Date(node.sinceEpochMillis).toLocaleTimeString("en-GB")}`),
+  );
+  show("#nodes", ...missing, table(records(view.nodes), [["Name", (row) => row.name], ["State", state], ...load], "No nodes."));
 }
 
 async function showDetails(id) {

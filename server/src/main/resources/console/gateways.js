@@ -12,8 +12,8 @@ function shape(tag, attributes, ...children) {
 function chart(title, headline, samples, value, limit) {
   const [start, end] = [samples[0].epochMillis, samples.at(-1).epochMillis];
   const top = Math.max(1, ...samples.map(value), ...samples.map(limit ?? value));
-  const points = (of) =>
-    samples.map((sample) => `${(100 * (sample.epochMillis - start)) / (end - start)},${100 - (100 * of(sample)) / top}`).join(" ");
+  const points = (of, shown = samples) =>
+    shown.map((sample) => `${(100 * (sample.epochMillis - start)) / (end - start)},${100 - (100 * of(sample)) / top}`).join(" ");
   const time = (millis) => new Date(millis).toLocaleTimeString("en-GB");
   const plot = shape(
     "svg",
@@ -21,7 +21,7 @@ function chart(title, headline, samples, value, limit) {
     shape("line", { x2: 100 }),
     shape("polygon", { points: `0,100 ${points(value)} 100,100` }),
     shape("polyline", { points: points(value) }),
-    ...(limit ? [shape("polyline", { class: "limit", points: points(limit) })] : []),
+    ...(limit ? [shape("polyline", { class: "limit", points: points(limit, samples.filter(limit)) })] : []),
   );
   return element(
     "div",
@@ -38,16 +38,24 @@ function chart(title, headline, samples, value, limit) {
   );
 }
 
+function useChart(title, samples, name) {
+  const { used, limit } = samples.at(-1)[name];
+  const ofLimit = limit ? ` of ${count(limit)} (${count((100 * used) / limit)}%)` : "";
+  return chart(title, count(used) + ofLimit, samples, (s) => s[name].used, limit ? (s) => s[name].limit : null);
+}
+
 function charts(samples) {
   const now = samples.at(-1);
   const latency = (sample) => 1000 * (sample.meanLatencySeconds ?? 0);
-  const ofLimit = now.limit ? ` of ${count(now.limit)} (${count((100 * now.requests) / now.limit)}%)` : "";
+  const ifLimited = (title, name) => (now[name].limit ? [useChart(title, samples, name)] : []);
   return element(
     "div",
     { className: "charts" },
-    chart("Requests a second, against the quota", count(now.requests) + ofLimit, samples, (s) => s.requests, now.limit ? (s) => s.limit : null),
-    chart("429s a second", count(now.throttled), samples, (s) => s.throttled),
+    useChart("Requests a second, against the quota", samples, "requestsPerSecond"),
+    chart("429s a second", count(now.throttledPerSecond), samples, (s) => s.throttledPerSecond),
     chart("Mean latency, ms", now.meanLatencySeconds === null ? "idle" : count(latency(now)), samples, latency),
+    ...ifLimited("Tokens a minute, against the quota", "tokensPerMinute"),
+    ...ifLimited("Requests in flight", "inFlight"),
   );
 }
 

@@ -7,12 +7,17 @@ import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.node.NetworkEnvironment;
+import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Tags;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +29,7 @@ public final class ControlPlane implements Cluster, AutoCloseable {
   private final RpcServer rpc;
   private final NetworkEnvironment environment;
   private final ControlNode node;
+  private final Map<String, Permits> metered = new ConcurrentHashMap<>();
   private Set<Peer> peers = Set.of();
 
   /**
@@ -55,7 +61,7 @@ public final class ControlPlane implements Cluster, AutoCloseable {
 
   @Override
   public Permits permits(String gateway) {
-    return node.permits(gateway);
+    return metered.computeIfAbsent(gateway, this::withMeters);
   }
 
   @Override
@@ -77,6 +83,15 @@ public final class ControlPlane implements Cluster, AutoCloseable {
   @Override
   public void close() {
     environment.close();
+  }
+
+  private Permits withMeters(String gateway) {
+    LeasedPermits permits = node.permits(gateway);
+    Tags tags = Tags.of("gateway", gateway);
+    Metrics.more()
+        .counter("lanternfish.gateway.charged.tokens", tags, permits, LeasedPermits::chargedTokens);
+    Metrics.gauge("lanternfish.gateway.open.requests", tags, permits, LeasedPermits::openRequests);
+    return permits;
   }
 
   private void disconnectDropped(Membership membership) {

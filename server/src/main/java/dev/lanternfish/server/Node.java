@@ -137,8 +137,8 @@ public final class Node implements AutoCloseable {
       join();
       coordinator.start(config.secrets().adminPassword());
       own(sql).serve(coordinator);
-      endpoints.serveConsole(
-          new Console(coordinator, own(new GatewayHistory(rpc, cluster.membership(), catalog))));
+      GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
+      endpoints.serveConsole(new Console(coordinator, history, cluster.membership()));
     }
     endpoints.readyWhile(() -> cluster.membership().member(config.name()).isPresent());
     LOG.info(

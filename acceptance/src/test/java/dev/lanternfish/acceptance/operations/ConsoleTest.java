@@ -71,6 +71,12 @@ class ConsoleTest {
       signIn("admin", cluster.nodes().clientEnvironment(0).get("PGPASSWORD"));
 
       eventually(() -> assertThat(text("#gateways")).containsPattern("[1-9]\\d+ of 200"));
+      sql.run("ALTER GATEWAY main SET (tokens_per_minute = 90000000, max_in_flight = 77)");
+      eventually(
+          () ->
+              assertThat(text("#gateways"))
+                  .containsPattern("[1-9][\\d,]+ of 90,000,000")
+                  .contains(" of 77"));
       eventually(() -> assertThat(text("#spend")).contains("admin", "small"));
       assertThat(text("#nodes")).contains("worker-1", "active");
       click("#jobs", "Details");
@@ -84,6 +90,17 @@ class ConsoleTest {
               assertThat(sql.rows("SELECT state FROM system.jobs"))
                   .containsExactly(List.of("cancelled")));
     }
+  }
+
+  @Test
+  void aLostNodeIsShownUntilItIsBack() throws Exception {
+    cluster.nodes().nodes().getLast().kill();
+    signIn("ana", "her-password");
+    eventually(() -> assertThat(text("#nodes")).contains("worker-1: lost at"));
+
+    cluster.nodes().up();
+
+    eventually(() -> assertThat(text("#nodes")).contains("worker-1").doesNotContain("lost"));
   }
 
   @Test

@@ -5,13 +5,13 @@ import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.keeper.Keeper;
 import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.cluster.lease.Leases;
+import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.core.SqlException;
@@ -100,7 +100,7 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
-  public Permits permits(String gateway) {
+  public LeasedPermits permits(String gateway) {
     return follower.allowances().permits(gateway);
   }
 

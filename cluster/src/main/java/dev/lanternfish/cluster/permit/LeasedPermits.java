@@ -87,6 +87,14 @@ public final class LeasedPermits implements Permits {
     return deliveries.oldestLedger();
   }
 
+  public synchronized long chargedTokens() {
+    return meter(Limit.TOKENS_PER_MINUTE).spent();
+  }
+
+  public synchronized long openRequests() {
+    return meter(Limit.IN_FLIGHT).inUse(clock.getAsLong());
+  }
+
   public boolean isReachable() {
     return reachable;
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.server.console;
 
 import com.google.common.io.Resources;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
@@ -24,8 +25,8 @@ public final class Console implements Function<Request, Response> {
           "/elements.js", file("elements.js", "text/javascript"),
           "/gateways.js", file("gateways.js", "text/javascript"));
 
-  public Console(Coordinator coordinator, GatewayHistory history) {
-    api = new ConsoleApi(coordinator, history);
+  public Console(Coordinator coordinator, GatewayHistory history, Membership membership) {
+    api = new ConsoleApi(coordinator, history, new MissingNodes(membership));
     iceberg = new IcebergEndpoint(coordinator);
   }
 

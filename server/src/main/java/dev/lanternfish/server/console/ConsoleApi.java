@@ -56,12 +56,14 @@ final class ConsoleApi {
 
   private final Coordinator coordinator;
   private final GatewayHistory history;
+  private final MissingNodes missingNodes;
   private final Cache<String, SignIn> byToken =
       Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(12)).build();
 
-  ConsoleApi(Coordinator coordinator, GatewayHistory history) {
+  ConsoleApi(Coordinator coordinator, GatewayHistory history, MissingNodes missingNodes) {
     this.coordinator = coordinator;
     this.history = history;
+    this.missingNodes = missingNodes;
   }
 
   Response handle(String action, Request request) {
@@ -78,20 +80,7 @@ final class ConsoleApi {
       String user = signIn.user;
       String id = body.path("id").asText();
       return switch (action) {
-        case "overview" ->
-            Response.json(
-                200,
-                Map.of(
-                    "gateways",
-                    history.samples(),
-                    "jobs",
-                    inspect(user, JOBS),
-                    "statements",
-                    inspect(user, STATEMENTS),
-                    "spend",
-                    inspect(user, SPEND),
-                    "nodes",
-                    inspect(user, NODES)));
+        case "overview" -> overview(user);
         case "details" ->
             Response.json(
                 200,
@@ -111,6 +100,18 @@ final class ConsoleApi {
     } catch (SqlException e) {
       return error(400, e.getMessage() + " (SQLSTATE " + e.state().code() + ")");
     }
+  }
+
+  private Response overview(String user) {
+    return Response.json(
+        200,
+        Map.of(
+            "gateways", history.samples(),
+            "jobs", inspect(user, JOBS),
+            "statements", inspect(user, STATEMENTS),
+            "spend", inspect(user, SPEND),
+            "nodes", inspect(user, NODES),
+            "missingNodes", missingNodes.list()));
   }
 
   private Response signIn(String user, String password) {

@@ -2,7 +2,6 @@ package dev.lanternfish.server.console;
 
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Rpc;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.search.Search;
@@ -13,7 +12,13 @@ import java.util.concurrent.TimeUnit;
 
 /** One worker's running totals for one gateway, at a time on that worker's own clock. */
 public record GatewayCounters(
-    long nanos, double requests, double throttled, double replies, double replySeconds) {
+    long nanos,
+    double requests,
+    double throttled,
+    double tokens,
+    double open,
+    double replies,
+    double replySeconds) {
   static final Method<String, GatewayCounters> READ =
       new Method<>("console.gateway", String.class, GatewayCounters.class, Duration.ofSeconds(1));
 
@@ -27,12 +32,16 @@ public record GatewayCounters(
         System.nanoTime(),
         total("requests", gateway),
         total("throttled", gateway),
+        total("charged.tokens", gateway),
+        total("open.requests", gateway),
         latency.stream().mapToDouble(Timer::count).sum(),
         latency.stream().mapToDouble(timer -> timer.totalTime(TimeUnit.SECONDS)).sum());
   }
 
   private static double total(String name, String gateway) {
-    return find(name, gateway).counters().stream().mapToDouble(Counter::count).sum();
+    return find(name, gateway).meters().stream()
+        .mapToDouble(meter -> meter.measure().iterator().next().getValue())
+        .sum();
   }
 
   private static Search find(String name, String gateway) {

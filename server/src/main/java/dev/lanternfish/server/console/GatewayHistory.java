@@ -3,7 +3,7 @@ package dev.lanternfish.server.console;
 import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -23,12 +23,15 @@ public final class GatewayHistory implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final int SAMPLES = 900;
 
-  /** Rates are for a second. The limit is 0 if requests are not limited. */
+  /** The limit is 0 if there is none. */
+  record Use(double used, double limit) {}
+
   record Sample(
       long epochMillis,
-      double limit,
-      double requests,
-      double throttled,
+      Use requestsPerSecond,
+      Use tokensPerMinute,
+      Use inFlight,
+      double throttledPerSecond,
       @Nullable Double meanLatencySeconds) {}
 
   private final Rpc rpc;
@@ -54,9 +57,9 @@ public final class GatewayHistory implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(PERIOD);
-        Collection<Gateway> gateways = catalog.cached().list("gateway/", Gateway.class).values();
-        gateways.forEach(gateway -> record(gateway, readOwners(gateway.name())));
-        keepOnly(gateways.stream().map(Gateway::name).toList());
+        Map<String, Quota> quotas = Quotas.of(catalog.cached()).byGateway();
+        quotas.forEach((gateway, quota) -> record(gateway, quota, readOwners(gateway)));
+        keepOnly(quotas.keySet());
       }
     } catch (InterruptedException _) {
       // Closed.
@@ -79,17 +82,16 @@ public final class GatewayHistory implements AutoCloseable {
     return answered;
   }
 
-  private synchronized void record(Gateway gateway, Map<Peer, GatewayCounters> counters) {
-    byGateway
-        .computeIfAbsent(gateway.name(), _ -> new Series())
-        .add(limit(gateway.quota()), counters);
+  private synchronized void record(
+      String gateway, Quota quota, Map<Peer, GatewayCounters> counters) {
+    byGateway.computeIfAbsent(gateway, _ -> new Series()).add(quota, counters);
   }
 
-  private synchronized void keepOnly(List<String> gateways) {
+  private synchronized void keepOnly(Collection<String> gateways) {
     byGateway.keySet().retainAll(gateways);
   }
 
-  private static double limit(Quota quota) {
+  private static double requestsPerSecond(Quota quota) {
     double fromMinute = quota.requestsPerMinute() / 60.0;
     return quota.requestsPerSecond() == Quota.NONE
         ? fromMinute
@@ -107,8 +109,9 @@ public final class GatewayHistory implements AutoCloseable {
     final Queue<Sample> samples = EvictingQueue.create(SAMPLES);
     Map<Peer, GatewayCounters> last = Map.of();
 
-    void add(double limit, Map<Peer, GatewayCounters> counters) {
+    void add(Quota quota, Map<Peer, GatewayCounters> counters) {
       double requests = 0;
+      double tokens = 0;
       double throttled = 0;
       double replies = 0;
       double replySeconds = 0;
@@ -118,6 +121,7 @@ public final class GatewayHistory implements AutoCloseable {
         if (before != null) {
           double seconds = (now.nanos() - before.nanos()) / 1e9;
           requests += (now.requests() - before.requests()) / seconds;
+          tokens += (now.tokens() - before.tokens()) / seconds;
           throttled += (now.throttled() - before.throttled()) / seconds;
           replies += now.replies() - before.replies();
           replySeconds += now.replySeconds() - before.replySeconds();
@@ -127,8 +131,11 @@ public final class GatewayHistory implements AutoCloseable {
       samples.add(
           new Sample(
               System.currentTimeMillis(),
-              limit,
-              requests,
+              new Use(requests, requestsPerSecond(quota)),
+              new Use(60 * tokens, quota.tokensPerMinute()),
+              new Use(
+                  counters.values().stream().mapToDouble(GatewayCounters::open).sum(),
+                  quota.maxInFlight()),
               throttled,
               replies == 0 ? null : replySeconds / replies));
     }
