@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      AdminPasswordCommand.class,
       FakeModelCommand.class,
       TicketsCommand.class,
       PackageCommand.class

@@ -9,6 +9,7 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.server.Node;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.NodeMemory;
+import dev.lanternfish.server.Secrets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Run one node. SIGTERM drains it first.",
-      "LANTERNFISH_SECRET holds the cluster's secret. A new cluster's administrator, admin, gets the password in LANTERNFISH_ADMIN_PASSWORD, or else the secret."
+      "LANTERNFISH_SECRET holds the cluster's secret. A new cluster's administrator, admin, gets the password in LANTERNFISH_ADMIN_PASSWORD, or else the one that 'lanternfish admin-password' prints."
     })
 final class NodeCommand extends ServerCommand {
   @Option(names = "--role", required = true, description = "coordinator or worker.")
@@ -99,9 +100,6 @@ final class NodeCommand extends ServerCommand {
   }
 
   private NodeConfig config() throws IOException {
-    String secret = requireNonNullElse(System.getenv("LANTERNFISH_SECRET"), "");
-    checkArgument(
-        !secret.isEmpty(), "set LANTERNFISH_SECRET to the same random text on every node");
     checkArgument((tlsCert == null) == (tlsKey == null), "--tls-cert and --tls-key go together");
     String host =
         advertise != null
@@ -122,8 +120,7 @@ final class NodeCommand extends ServerCommand {
         dir,
         new NodeConfig.Addresses(listen, host, port, sqlPort, httpPort),
         memory,
-        new NodeConfig.Secrets(
-            secret, requireNonNullElse(System.getenv("LANTERNFISH_ADMIN_PASSWORD"), secret)),
+        new Secrets(System.getenv()),
         tlsCert == null || tlsKey == null ? null : new NodeConfig.Certificate(tlsCert, tlsKey));
   }
 }

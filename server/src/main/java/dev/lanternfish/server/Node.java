@@ -119,7 +119,7 @@ public final class Node implements AutoCloseable {
                     config.memory().callQueueBytes(),
                     config.memory().answerStoreBytes(),
                     CallService.Config.DEFAULT_ANSWER_DISK_BYTES,
-                    System.getenv())));
+                    config.secrets().apiKeys())));
     started.complete(calls);
     tasks =
         own(

@@ -24,14 +24,4 @@ public record NodeConfig(
   /** A port of 0 takes any that is free. */
   public record Addresses(
       String listenHost, String advertiseHost, int port, int sqlPort, int httpPort) {}
-
-  /**
-   * @param adminPassword the administrator's password if the cluster has none yet
-   */
-  public record Secrets(String clusterSecret, String adminPassword) {
-    @Override
-    public String toString() {
-      return "(hidden)";
-    }
-  }
 }

@@ -65,6 +65,20 @@ class EndpointsTest {
   }
 
   @Test
+  void aGatewayIsNeverSentTheClustersSecret() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run(
+          "CREATE GATEWAY other WITH (url = '%s', api_key_env = 'LANTERNFISH_SECRET')"
+              .formatted(cluster.gateway().url()));
+      sql.run("CREATE MODEL elsewhere WITH (gateway = 'other')");
+
+      assertThatThrownBy(() -> sql.run("SELECT ai_complete('[tag:other]', model => 'elsewhere')"))
+          .hasMessageContaining("no usable LANTERNFISH_SECRET");
+    }
+    assertThat(cluster.gateway().stats().tag("other").arrivals).isZero();
+  }
+
+  @Test
   void theIcebergCatalogListsWhatAUserMayRead() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run(

@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.server.Secrets;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -190,8 +191,8 @@ public final class LocalCluster {
 
   private void startMissing(Saved saved) throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>(nodeEnvironment);
-    environment.put("LANTERNFISH_SECRET", saved.secret);
-    environment.put("LANTERNFISH_ADMIN_PASSWORD", saved.adminPassword);
+    environment.put(Secrets.CLUSTER_SECRET, saved.secret);
+    environment.put(Secrets.ADMIN_PASSWORD, saved.adminPassword);
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     try {
       for (LocalNode node : nodesOf(saved.shape)) {
