@@ -55,7 +55,7 @@ They use the same permits with a 60 s window. Three things needed more.
   were worked through on paper. Both put request sizes into the ledger so that a successor could honour them. Dealing
   fewer owners, so that a share is either the whole quota or millions of tokens, needs no protocol. At 3 million tokens
   an owner, with some requests of 300,000, use was 95.3%. Letting a heavy request's wait count toward its pacing made it
-  97.1%; the final code, at 4 million, gets 98.3%.
+  97.1%; the final code, at 4 million, gets 98.4%.
 - **A dead owner's share** would be out for a minute. Each renewal now caps the owner's running total 3 s ahead, and the
   keeper remembers a minute of reported totals, so the share comes back as it cools. One of 8 workers killed every 30 s
   leaves 97.3% used.
