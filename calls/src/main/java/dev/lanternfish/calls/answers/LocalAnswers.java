@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -54,6 +54,7 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   private final long maxDiskBytes;
+  private final RecentAnswers recent;
   private final LRUCache cache;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options;
@@ -75,11 +76,14 @@ final class LocalAnswers implements AutoCloseable {
     return new LocalAnswers(directory.resolve("v1").toString(), memoryBytes, maxDiskBytes);
   }
 
-  /** Half of the memory caches blocks, indexes and filters, and most of the rest buffers writes. */
+  /**
+   * A third of the memory holds recent answers, a third buffers writes, and a fifth caches files.
+   */
   private LocalAnswers(String path, long memoryBytes, long maxDiskBytes) throws RocksDBException {
     this.maxDiskBytes = maxDiskBytes;
     long writeBufferBytes = Math.min(64 << 20, memoryBytes / 6);
-    cache = new LRUCache(memoryBytes / 2, 2);
+    recent = new RecentAnswers(memoryBytes / 3);
+    cache = new LRUCache(memoryBytes / 5, 2);
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -128,9 +132,22 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   List<@Nullable Stored> get(List<byte[]> keys) {
+    return use(db -> get(db, keys), Collections.nCopies(keys.size(), null));
+  }
+
+  private List<@Nullable Stored> get(RocksDB db, List<byte[]> keys) throws RocksDBException {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    List<byte[]> older = new ArrayList<>();
+    for (byte[] key : keys) {
+      values.add(recent.get(key));
+      if (values.getLast() == null) {
+        older.add(key);
+      }
+    }
+    Iterator<byte[]> fromDisk = (older.isEmpty() ? older : db.multiGetAsList(older)).iterator();
     List<@Nullable Stored> found = new ArrayList<>(keys.size());
-    for (byte[] value :
-        use(db -> db.multiGetAsList(keys), Arrays.asList(new byte[keys.size()][]))) {
+    for (byte[] inMemory : values) {
+      byte[] value = inMemory == null ? fromDisk.next() : inMemory;
       found.add(value == null ? null : Stored.decode(value));
     }
     return found;
@@ -141,7 +158,10 @@ final class LocalAnswers implements AutoCloseable {
         db -> {
           try (WriteBatch batch = new WriteBatch()) {
             for (Entry entry : entries) {
-              batch.put(key(entry.shelf(), entry.key()), entry.stored().encode());
+              byte[] key = key(entry.shelf(), entry.key());
+              byte[] value = entry.stored().encode();
+              recent.put(key, value);
+              batch.put(key, value);
             }
             db.write(unlogged, batch);
           }
@@ -181,6 +201,7 @@ final class LocalAnswers implements AutoCloseable {
     byte[] to = prefix(shelf, (byte) (NOTE + 1), 0).array();
     use(
         db -> {
+          recent.clear();
           db.deleteRange(unlogged, from, to);
           db.compactRange(from, to);
           return true;
@@ -201,6 +222,7 @@ final class LocalAnswers implements AutoCloseable {
                   new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
               RocksIterator all = db.newIterator(uncached)) {
             if (deleteOld(all, nowMillis, evict ? oldestThird(all) : Long.MIN_VALUE) || evict) {
+              recent.clear();
               db.compactRange();
             }
           }
@@ -271,7 +293,8 @@ final class LocalAnswers implements AutoCloseable {
   public void close() {
     closed = true;
     lifetime.writeLock().lock();
-    try (cache;
+    try (recent;
+        cache;
         filter;
         options;
         unlogged) {
