@@ -27,12 +27,15 @@ import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.RestCatalog;
+import dev.lanternfish.tables.RowSample;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
+import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,6 +87,11 @@ public final class Coordinator implements Backend, AutoCloseable {
     @Override
     public TableStatistics statistics(Scan scan) {
       return storage.statistics(scan);
+    }
+
+    @Override
+    public double sample(Scan scan, Consumer<SourcePage> rows) {
+      return RowSample.read(storage, scan, rows);
     }
 
     @Override

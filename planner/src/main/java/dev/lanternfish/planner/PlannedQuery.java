@@ -7,18 +7,26 @@ import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A plan, and what there is to say about it. */
 public final class PlannedQuery {
   private final DistributedPlan plan;
   private final PlanText text;
-  private final CallReport calls;
+  private final List<SiteEstimate> sites;
 
-  PlannedQuery(DistributedPlan plan, PlanText text, CallReport calls) {
+  /**
+   * Better than {@link #sites}, since it reads samples, but too slow to make for every statement.
+   */
+  private final Supplier<CallReport> report;
+
+  PlannedQuery(
+      DistributedPlan plan, PlanText text, List<SiteEstimate> sites, Supplier<CallReport> report) {
     this.plan = plan;
     this.text = text;
-    this.calls = calls;
+    this.sites = sites;
+    this.report = report;
   }
 
   public DistributedPlan plan() {
@@ -27,15 +35,16 @@ public final class PlannedQuery {
 
   /** The requests expected at the gateways if no answer is stored. */
   public long estimatedCalls() {
-    return Math.round(calls.sites().stream().mapToDouble(SiteEstimate::requests).sum());
+    return Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum());
   }
 
   public double estimatedCost() {
-    return calls.sites().stream().mapToDouble(SiteEstimate::cost).sum();
+    return sites.stream().mapToDouble(SiteEstimate::cost).sum();
   }
 
   public List<String> explain() {
-    return Stream.concat(text.lines(List.of()).stream(), calls.estimated().stream()).toList();
+    return Stream.concat(text.lines(List.of()).stream(), report.get().estimated().stream())
+        .toList();
   }
 
   /**
@@ -44,7 +53,8 @@ public final class PlannedQuery {
    */
   public List<String> explainAnalyze(
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
-    return Stream.concat(text.lines(rowsByNode).stream(), calls.measured(callsBySite).stream())
+    return Stream.concat(
+            text.lines(rowsByNode).stream(), report.get().measured(callsBySite).stream())
         .toList();
   }
 }

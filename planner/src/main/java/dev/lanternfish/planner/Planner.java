@@ -17,6 +17,7 @@ import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.Sampler;
 import dev.lanternfish.planner.cost.StatisticsSource;
 import dev.lanternfish.planner.explain.CallEstimator;
 import dev.lanternfish.planner.explain.CallReport;
@@ -86,10 +87,9 @@ public final class Planner {
       }
     }
     Estimator estimator = new Estimator(environment);
-    Rel rel = Rels.compute(plain.rel(), computed);
-    for (UnaryOperator<Rel> rule : rules(context, estimator, outputs, readInPart)) {
-      rel = rule.apply(rel);
-    }
+    Rel rel =
+        rewrite(
+            Rels.compute(plain.rel(), computed), rules(context, estimator, outputs, readInPart));
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
         new PhysicalPlanner(estimator, environment.workers(), annotations)
@@ -101,7 +101,20 @@ public final class Planner {
             sites.stream().map(SiteEstimate::site).toList(),
             limitedSites(rel, readInPart));
     return new PlannedQuery(
-        plan, new PlanText(plan, annotations, context.timeZone()), new CallReport(sites));
+        plan,
+        new PlanText(plan, annotations, context.timeZone()),
+        sites,
+        () ->
+            new CallReport(
+                CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context)))));
+  }
+
+  private static Rel rewrite(Rel rel, List<UnaryOperator<Rel>> rules) {
+    Rel result = rel;
+    for (UnaryOperator<Rel> rule : rules) {
+      result = rule.apply(result);
+    }
+    return result;
   }
 
   private static List<UnaryOperator<Rel>> rules(

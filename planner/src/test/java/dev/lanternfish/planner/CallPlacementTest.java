@@ -35,7 +35,7 @@ class CallPlacementTest {
             "        | #1 ai_classify(body, '{a,b}') when NOT ((status = 'open') IS TRUE)",
             "        Filter id > 1000000000  (rows ~1000000001)",
             "          Scan tickets (id, status, body)  (rows ~2000000000)",
-            "Estimated model calls, if no answer is stored and no text repeats:",
+            "Estimated model calls, if no answer is stored:",
             "  #0 ai_summarize on small: calls 100000000, input tokens 11500000000, output tokens 5000000000, cost 4725.0000",
             "  #1 ai_classify on small: calls 900000000, input tokens 105300000000, output tokens 4500000000, cost 18495.0000",
             "  total: calls 1000000000, input tokens 116800000000, output tokens 9500000000, cost 23220.0000, time at the quota 18.5 h");

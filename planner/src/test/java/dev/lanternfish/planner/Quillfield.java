@@ -23,6 +23,7 @@ import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
+import io.trino.spi.connector.SourcePage;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,6 +133,11 @@ final class Quillfield implements CatalogView, Planner.Environment {
   @Override
   public TableStatistics statistics(Scan scan) {
     return statistics.get(scan.source().name());
+  }
+
+  @Override
+  public double sample(Scan scan, Consumer<SourcePage> rows) {
+    return Double.NaN;
   }
 
   @Override

@@ -57,13 +57,35 @@ class CallCountTest {
   void explainEstimatesFromASampleAndMakesNoCall() throws Exception {
     try (Sql sql = CLUSTER.connect()) {
       CLUSTER.gateway().reset();
-      assertThat(
-              sql.rows("EXPLAIN SELECT ai_summarize(body) FROM tickets WHERE category = 'refund'")
-                  .getLast()
-                  .getFirst())
+      assertThat(estimate(sql, "body", "category = 'refund'")).contains("total: calls 12,");
+      // Every refund is open, and the bodies start with one of nine digits.
+      assertThat(estimate(sql, "body", "category = 'refund' AND status = 'open'"))
           .contains("total: calls 12,");
+      assertThat(estimate(sql, "left(body, 8)", "true")).contains("total: calls 9,");
+      assertThat(estimate(sql, "body", "1 / (id - 50) > 0")).contains("total: calls");
       assertThat(CLUSTER.gateway().stats().arrivals).isZero();
     }
+  }
+
+  @Test
+  void explainSamplesALargeTableFromEndToEnd() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run(
+          "CREATE TABLE drifting AS SELECT n, n > 1500000 AS recent FROM generate_series(1, 2000000) n");
+      String total =
+          sql.rows("EXPLAIN SELECT ai_summarize(n::text) FROM drifting WHERE recent::int = 1")
+              .getLast()
+              .getFirst();
+      assertThat(Long.parseLong(total.replaceAll(".*calls (\\d+).*", "$1")))
+          .isBetween(400_000L, 600_000L);
+    }
+  }
+
+  private static String estimate(Sql sql, String text, String condition) throws Exception {
+    return sql.rows(
+            "EXPLAIN SELECT ai_summarize(%s) FROM tickets WHERE %s".formatted(text, condition))
+        .getLast()
+        .getFirst();
   }
 
   private static void check(Matcher parts) throws Exception {

@@ -3,6 +3,7 @@ package dev.lanternfish.planner.algebra;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -207,6 +208,16 @@ public final class Rels {
   public static Rel filter(Rel input, List<Term> conjuncts) {
     Term condition = Logic.and(conjuncts);
     return condition.equals(Logic.TRUE) ? input : new Rel.Filter(input, condition);
+  }
+
+  /** The plan node that reads these columns, from the files that the filter leaves. */
+  public static Scan toScan(Rel.Scan scan, List<Variable> columns, Term filter) {
+    List<Integer> positions =
+        columns.stream()
+            .map(variable -> scan.positions().get(scan.variables().indexOf(variable)))
+            .toList();
+    return new Scan(
+        scan.source(), positions, filter.equals(Logic.TRUE) ? null : Terms.toExpr(filter, columns));
   }
 
   public static Rel compute(Rel input, List<Assignment> assignments) {

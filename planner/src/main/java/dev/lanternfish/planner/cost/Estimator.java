@@ -20,6 +20,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the relations of one statement. */
 public final class Estimator {
@@ -28,11 +30,25 @@ public final class Estimator {
   private record Fetched(List<Integer> positions, TableStatistics statistics) {}
 
   private final StatisticsSource source;
+  private final @Nullable Sampler sampler;
   private final Map<Scan, Fetched> statistics = new HashMap<>();
   private final IdentityHashMap<Rel, Estimate> estimates = new IdentityHashMap<>();
 
+  /** One that is quick enough to plan with. */
   public Estimator(StatisticsSource source) {
     this.source = source;
+    this.sampler = null;
+  }
+
+  /** One that tries each scan's filter on a sample. */
+  public Estimator(Sampler sampler) {
+    this.source = sampler.source();
+    this.sampler = sampler;
+  }
+
+  /** As {@link Sampler#tally}, if this estimator takes samples. */
+  public Optional<Sampler.Tally> tally(Rel rel, Term condition, List<Term> values) {
+    return sampler == null ? Optional.empty() : sampler.tally(rel, condition, values);
   }
 
   public Estimate of(Rel rel) {
@@ -56,12 +72,13 @@ public final class Estimator {
       case Rel.Rows rows -> new Estimate(rows.rows().size(), Map.of());
       case Rel.Filter filter when filter.input() instanceof Rel.Window window ->
           firstOfEach(window, filter.condition());
-      case Rel.Filter filter ->
-          filtered(
-              filter.input() instanceof Rel.Scan scan
-                  ? ofScan(scan, filter.condition())
-                  : of(filter.input()),
-              filter.condition());
+      case Rel.Filter filter when filter.input() instanceof Rel.Scan scan -> {
+        Estimate read = ofScan(scan, filter.condition());
+        yield tally(scan, filter.condition(), List.of())
+            .map(tally -> read.withRows(tally.rows()))
+            .orElseGet(() -> filtered(read, filter.condition()));
+      }
+      case Rel.Filter filter -> filtered(of(filter.input()), filter.condition());
       case Rel.Compute compute -> assigned(of(compute.input()), compute.assignments());
       case Rel.Aggregate aggregate -> ofAggregate(aggregate);
       case Rel.Expand expand -> ofExpand(expand);
@@ -110,23 +127,15 @@ public final class Estimator {
                             && scan.variables().containsAll(Terms.variables(conjunct)))
                 .toList());
     // Rules drop columns from a scan, so the key has only those of the condition.
-    Scan key = over(scan, List.copyOf(Terms.variables(usable)), usable);
+    Scan key = Rels.toScan(scan, List.copyOf(Terms.variables(usable)), usable);
     Fetched known = statistics.get(key);
     if (known == null || !known.positions.containsAll(scan.positions())) {
       known =
-          new Fetched(scan.positions(), source.statistics(over(scan, scan.variables(), usable)));
+          new Fetched(
+              scan.positions(), source.statistics(Rels.toScan(scan, scan.variables(), usable)));
       statistics.put(key, known);
     }
     return known.statistics;
-  }
-
-  private static Scan over(Rel.Scan scan, List<Variable> columns, Term filter) {
-    List<Integer> positions =
-        columns.stream()
-            .map(variable -> scan.positions().get(scan.variables().indexOf(variable)))
-            .toList();
-    return new Scan(
-        scan.source(), positions, filter.equals(Logic.TRUE) ? null : Terms.toExpr(filter, columns));
   }
 
   private static Estimate.Values values(SqlType type, ColumnStatistics column, double rows) {

@@ -10,6 +10,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.Sampler;
 import dev.lanternfish.planner.cost.Selectivity;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates each call site from table statistics. It makes no call and reads no row. */
+/** Estimates each call site without making a call. */
 public final class CallEstimator {
   private final Estimator estimator;
   private final Map<Integer, SiteEstimate> sites = new TreeMap<>();
@@ -29,7 +30,9 @@ public final class CallEstimator {
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
     CallEstimator calls = new CallEstimator(estimator);
-    calls.visit(rel, Map.of(), null, 1);
+    if (Rels.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) {
+      calls.visit(rel, Map.of(), null, 1);
+    }
     return List.copyOf(calls.sites.values());
   }
 
@@ -98,18 +101,10 @@ public final class CallEstimator {
       Map<Variable, String> neededBy,
       @Nullable String rowsNeededBy) {
     Estimate input = estimator.of(calls.input());
-    double rows = input.rows() * share;
+    double reaching = share;
     for (Rel.CallStep step : calls.steps()) {
       for (Rel.CallValue call : step.calls()) {
-        double asked =
-            rows
-                * Selectivity.of(call.guard(), input)
-                * (1 - input.of(call.arguments().getFirst()).nullFraction());
-        if (call.site().model().temperature() == 0) {
-          asked = Math.min(asked, input.distinct(call.arguments()));
-        }
-        double bytes =
-            call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum();
+        Inputs inputs = inputs(call, calls.input(), reaching);
         String reason =
             Rels.isLimited(calls)
                 ? null
@@ -118,10 +113,31 @@ public final class CallEstimator {
                     : neededBy.get(call.answer());
         sites.merge(
             call.site().id(),
-            SiteEstimate.of(call.site(), Math.max(asked, Math.min(rows, 1)), bytes, reason),
+            SiteEstimate.of(call.site(), inputs.count, inputs.bytesEach, reason),
             SiteEstimate::plus);
       }
-      rows *= step.keep() == null ? 1 : Selectivity.of(step.keep(), input);
+      reaching *= step.keep() == null ? 1 : Selectivity.of(step.keep(), input);
     }
+  }
+
+  private record Inputs(double count, double bytesEach) {}
+
+  /** What a call sends if it is reached by this share of the rows. */
+  private Inputs inputs(Rel.CallValue call, Rel rel, double share) {
+    boolean shared = call.site().model().temperature() == 0;
+    Sampler.Tally tally = estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
+    if (tally != null) {
+      return new Inputs(shared ? tally.distinct(share) : tally.rows() * share, tally.bytesPerRow());
+    }
+    Estimate input = estimator.of(rel);
+    double rows = input.rows() * share;
+    double asked =
+        rows
+            * Selectivity.of(call.guard(), input)
+            * (1 - input.of(call.arguments().getFirst()).nullFraction());
+    return new Inputs(
+        Math.max(
+            shared ? Math.min(asked, input.distinct(call.arguments())) : asked, Math.min(rows, 1)),
+        call.arguments().stream().mapToDouble(argument -> input.of(argument).bytes()).sum());
   }
 }

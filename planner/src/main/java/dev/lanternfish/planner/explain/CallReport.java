@@ -17,9 +17,7 @@ public record CallReport(List<SiteEstimate> sites) {
     if (sites.isEmpty()) {
       return List.of("Model calls: none");
     }
-    List<String> lines =
-        new ArrayList<>(
-            List.of("Estimated model calls, if no answer is stored and no text repeats:"));
+    List<String> lines = new ArrayList<>(List.of("Estimated model calls, if no answer is stored:"));
     for (SiteEstimate site : sites) {
       lines.add(
           label(site.site())

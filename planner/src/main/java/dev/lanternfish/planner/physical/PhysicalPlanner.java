@@ -10,7 +10,6 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
@@ -161,11 +160,7 @@ public final class PhysicalPlanner {
             Logic.conjuncts(condition).stream()
                 .filter(conjunct -> !Terms.isVolatile(conjunct))
                 .toList());
-    PlanNode node =
-        new Scan(
-            scan.source(),
-            scan.positions(),
-            prunes.equals(Logic.TRUE) ? null : Terms.toExpr(prunes, scan.variables()));
+    PlanNode node = Rels.toScan(scan, scan.variables(), prunes);
     double rows = estimator.ofScan(scan, condition).rows();
     annotations.estimate(node, rows);
     boolean local =
