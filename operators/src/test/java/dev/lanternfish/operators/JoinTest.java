@@ -10,6 +10,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.operators.Tasks.Memory;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,10 +47,10 @@ class JoinTest {
 
   @ParameterizedTest
   @EnumSource(
-      value = Join.Kind.class,
+      value = JoinKind.class,
       names = {"SINGLE", "IN_MARK"},
       mode = EnumSource.Mode.EXCLUDE)
-  void agreesWithTheReference(Join.Kind kind) {
+  void agreesWithTheReference(JoinKind kind) {
     List<List<Object>> left = rows(1, 5000, 4000, 5);
     List<List<Object>> right = rows(2, 6000, 5000, 300);
     for (Memory memory : Memory.values()) {
@@ -63,10 +64,10 @@ class JoinTest {
 
   @ParameterizedTest
   @EnumSource(
-      value = Join.Kind.class,
+      value = JoinKind.class,
       names = {"SINGLE", "IN_MARK"},
       mode = EnumSource.Mode.EXCLUDE)
-  void rightRowsThatCannotBeSplitAreJoinedInParts(Join.Kind kind) {
+  void rightRowsThatCannotBeSplitAreJoinedInParts(JoinKind kind) {
     List<List<Object>> left = rows(3, 8, 2, 5);
     List<List<Object>> right = rows(4, 3000, 1, 900);
     check(kind, left, right, ON_KEY, LEFT_IS_SMALLER, Memory.SCARCE);
@@ -85,20 +86,20 @@ class JoinTest {
   @Test
   void aScalarSubqueryRefusesASecondRow() {
     List<List<Object>> twice = List.of(row(1L, 1L, ""), row(1L, 2L, ""));
-    assertThatThrownBy(() -> run(Join.Kind.SINGLE, twice, twice, ON_KEY, null, Memory.AMPLE))
+    assertThatThrownBy(() -> run(JoinKind.SINGLE, twice, twice, ON_KEY, null, Memory.AMPLE))
         .hasMessageContaining("more than one row");
-    assertThat(run(Join.Kind.SINGLE, twice, twice, ON_KEY, LEFT_IS_SMALLER, Memory.AMPLE))
+    assertThat(run(JoinKind.SINGLE, twice, twice, ON_KEY, LEFT_IS_SMALLER, Memory.AMPLE))
         .containsExactlyInAnyOrder(row(1L, 1L, "", 1L, 2L, ""), row(1L, 2L, "", null, null, null));
   }
 
   private List<Object> marks(List<List<Object>> left, List<List<Object>> right) {
-    return run(Join.Kind.IN_MARK, left, right, ON_KEY, null, Memory.AMPLE).stream()
+    return run(JoinKind.IN_MARK, left, right, ON_KEY, null, Memory.AMPLE).stream()
         .map(List::getLast)
         .toList();
   }
 
   private List<List<Object>> run(
-      Join.Kind kind,
+      JoinKind kind,
       List<List<Object>> left,
       List<List<Object>> right,
       List<Join.Key> keys,
@@ -111,7 +112,7 @@ class JoinTest {
   }
 
   private void check(
-      Join.Kind kind,
+      JoinKind kind,
       List<List<Object>> left,
       List<List<Object>> right,
       List<Join.Key> keys,
@@ -139,9 +140,9 @@ class JoinTest {
       expected.addAll(forLeftRow(kind, row, matches, candidates.stream().anyMatch(unknown)));
     }
     for (List<Object> row : right) {
-      if (kind == (matched.contains(row) ? Join.Kind.RIGHT_SEMI : Join.Kind.RIGHT_ANTI)) {
+      if (kind == (matched.contains(row) ? JoinKind.RIGHT_SEMI : JoinKind.RIGHT_ANTI)) {
         expected.add(row);
-      } else if ((kind == Join.Kind.RIGHT || kind == Join.Kind.FULL) && !matched.contains(row)) {
+      } else if ((kind == JoinKind.RIGHT || kind == JoinKind.FULL) && !matched.contains(row)) {
         expected.add(concat(row(null, null, null), row));
       }
     }
@@ -149,12 +150,12 @@ class JoinTest {
   }
 
   private static List<List<Object>> forLeftRow(
-      Join.Kind kind, List<Object> row, List<List<Object>> matches, boolean unknown) {
+      JoinKind kind, List<Object> row, List<List<Object>> matches, boolean unknown) {
     List<List<Object>> pairs = matches.stream().map(other -> concat(row, other)).toList();
     return switch (kind) {
       case INNER, RIGHT -> pairs;
       case LEFT, FULL -> pairs.isEmpty() ? List.of(concat(row, row(null, null, null))) : pairs;
-      case SEMI, ANTI -> pairs.isEmpty() == (kind == Join.Kind.ANTI) ? List.of(row) : List.of();
+      case SEMI, ANTI -> pairs.isEmpty() == (kind == JoinKind.ANTI) ? List.of(row) : List.of();
       case MARK ->
           List.of(
               concat(

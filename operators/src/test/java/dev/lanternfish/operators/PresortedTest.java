@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.operators.Tasks.Memory;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
@@ -35,7 +36,7 @@ class PresortedTest {
     PlanNode left = new Sort(tasks.input(TYPES, rows(3000, 3000, 0)), List.of(FIRST));
     Join join =
         new Join(
-            Join.Kind.INNER,
+            JoinKind.INNER,
             left,
             tasks.input(TYPES, rows(6000, 3000, 500)),
             List.of(new Join.Key(0, 0, false)),

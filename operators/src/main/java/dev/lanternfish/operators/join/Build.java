@@ -3,7 +3,7 @@ package dev.lanternfish.operators.join;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Stage;
-import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ final class Build implements Stage {
   public Iterator<Page> add(Page page) {
     empty = false;
     hasNullKey |=
-        spec.kind() == Join.Kind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
+        spec.kind() == JoinKind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
     if (spilled != null) {
       spilled.right().add(page);
     } else if (!table.add(page, context.memory())) {

@@ -2,6 +2,7 @@ package dev.lanternfish.operators.join;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import java.util.List;
 
 /** What a join's parts need to know of its plan node, worked out once. */
@@ -20,15 +21,12 @@ record JoinSpec(
         node.keys().stream().map(Join.Key::right).toList());
   }
 
-  Join.Kind kind() {
+  JoinKind kind() {
     return node.kind();
   }
 
   boolean putsOutPairs() {
-    return switch (kind()) {
-      case INNER, LEFT, RIGHT, FULL, SINGLE -> true;
-      case SEMI, ANTI, RIGHT_SEMI, RIGHT_ANTI, MARK, IN_MARK -> false;
-    };
+    return kind().putsOutPairs();
   }
 
   /** Whether the output depends on which right rows found a match. */

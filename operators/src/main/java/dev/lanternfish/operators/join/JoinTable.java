@@ -4,6 +4,7 @@ import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.KeyIndex;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Arrays;
@@ -111,7 +112,7 @@ final class JoinTable {
 
   /** The right rows that the join puts out on their own, once all left rows have been tried. */
   Iterator<Page> loneRows() {
-    boolean wanted = spec.kind() == Join.Kind.RIGHT_SEMI;
+    boolean wanted = spec.kind() == JoinKind.RIGHT_SEMI;
     return Pages.inRanges(
         matched.length,
         Pages.rowsPerPage(Pages.TARGET_BYTES, dataBytes, size()),

@@ -8,7 +8,7 @@ import dev.lanternfish.expr.eval.Rows;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -157,8 +157,8 @@ final class Matches extends AbstractIterator<Page> {
   }
 
   private void record(int[] leftRows, int[] rightRows, int count) {
-    boolean single = spec.kind() == Join.Kind.SINGLE;
-    for (int pair = 0; spec.kind() != Join.Kind.INNER && pair < count; pair++) {
+    boolean single = spec.kind() == JoinKind.SINGLE;
+    for (int pair = 0; spec.kind() != JoinKind.INNER && pair < count; pair++) {
       if (single && outcomes[leftRows[pair]] == FOUND) {
         throw new SqlException(
             SqlState.CARDINALITY_VIOLATION,

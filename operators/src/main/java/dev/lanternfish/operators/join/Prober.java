@@ -9,7 +9,7 @@ import dev.lanternfish.expr.eval.Node;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Iterator;
@@ -66,7 +66,7 @@ final class Prober {
 
   private Block marks(Page left, byte[] outcomes) {
     Block key =
-        spec.kind() == Join.Kind.IN_MARK && !right.isEmpty()
+        spec.kind() == JoinKind.IN_MARK && !right.isEmpty()
             ? left.getBlock(spec.leftKeys().getFirst())
             : null;
     long[] values = new long[outcomes.length];

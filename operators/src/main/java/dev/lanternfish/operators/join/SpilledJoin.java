@@ -6,7 +6,7 @@ import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.page.SpillFile;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.Pages;
-import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -99,7 +99,7 @@ record SpilledJoin(
               left -> {
                 boolean known = earlier.hasNext();
                 byte[] ofPage = known ? earlier.next() : new byte[left.getPositionCount()];
-                if (!known && !last && owner.spec.kind() != Join.Kind.INNER) {
+                if (!known && !last && owner.spec.kind() != JoinKind.INNER) {
                   outcomes.add(ofPage);
                 }
                 return owner.prober.probe(part, left, ofPage, last);

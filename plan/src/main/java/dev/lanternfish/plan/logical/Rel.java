@@ -2,6 +2,7 @@ package dev.lanternfish.plan.logical;
 
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Window.BoundKind;
@@ -81,21 +82,6 @@ public sealed interface Rel {
     public Join(JoinKind kind, Rel left, Rel right, Term condition) {
       this(kind, left, right, condition, null);
     }
-  }
-
-  /**
-   * Only the planner makes those after FULL. They mean what they do in {@link
-   * dev.lanternfish.plan.Join}.
-   */
-  enum JoinKind {
-    INNER,
-    LEFT,
-    RIGHT,
-    FULL,
-    SINGLE,
-    SEMI,
-    ANTI,
-    MARK
   }
 
   /**

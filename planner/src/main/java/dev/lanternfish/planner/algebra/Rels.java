@@ -111,22 +111,12 @@ public final class Rels {
     Set<Variable> variables = new LinkedHashSet<>();
     switch (rel) {
       case Rel.Aggregate _, Rel.SetOperation _ -> {}
-      case Rel.Join join when !showsRight(join.kind()) -> variables.addAll(variables(join.left()));
+      case Rel.Join join when !join.kind().putsOutPairs() ->
+          variables.addAll(variables(join.left()));
       default -> inputs(rel).forEach(input -> variables.addAll(variables(input)));
     }
     variables.addAll(defined(rel));
     return variables;
-  }
-
-  public static boolean showsRight(Rel.JoinKind kind) {
-    return kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI && kind != Rel.JoinKind.MARK;
-  }
-
-  public static boolean keepsEveryLeftRow(Rel.JoinKind kind) {
-    return kind != Rel.JoinKind.INNER
-        && kind != Rel.JoinKind.SEMI
-        && kind != Rel.JoinKind.ANTI
-        && kind != Rel.JoinKind.RIGHT;
   }
 
   /** The relation's nodes, parents first, without those of subqueries. */

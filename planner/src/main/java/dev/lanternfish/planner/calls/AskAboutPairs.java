@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
@@ -39,7 +39,7 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** Takes the join's left side with what is deferred of it. */
   Deferred apply(Deferred left, Demand demand) {
     List<Term> conjuncts = Logic.conjuncts(join.condition());
-    if (Rels.showsRight(join.kind()) || conjuncts.stream().anyMatch(this::nullMatters)) {
+    if (join.kind().putsOutPairs() || conjuncts.stream().anyMatch(this::nullMatters)) {
       return left.over(asSubquery(conjuncts, false));
     }
     List<Variable> linking =

@@ -3,9 +3,9 @@ package dev.lanternfish.planner.calls;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Equality;
@@ -68,7 +68,7 @@ final class DeferThroughJoin {
     return (Terms.hasCalls(joined.condition())
             ? new AskAboutPairs(joined, estimator).apply(left, demand)
             : left.over(joined))
-        .plus(Rels.showsRight(join.kind()) ? right.values() : Map.of(), List.of());
+        .plus(join.kind().putsOutPairs() ? right.values() : Map.of(), List.of());
   }
 
   /**
@@ -77,7 +77,7 @@ final class DeferThroughJoin {
    */
   private Optional<Deferred> asArrayMembership() {
     List<Term> linking = conjuncts.stream().filter(conjunct -> uses(conjunct, right)).toList();
-    if (Rels.showsRight(join.kind())
+    if (join.kind().putsOutPairs()
         || linking.size() != 1
         || !right.predicates().isEmpty()
         || !demand.limited()

@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.calls;
 
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -48,8 +49,8 @@ public final class LiftCalls {
     // A side padded with NULLs has no answers in those rows, and the copies of a row each take
     // their own sample.
     Map<Term, CallChain.Answers> answers =
-        new HashMap<>(join.kind() == Rel.JoinKind.FULL ? Map.of() : left.answers);
-    if (join.kind() == Rel.JoinKind.INNER) {
+        new HashMap<>(join.kind() == JoinKind.FULL ? Map.of() : left.answers);
+    if (join.kind() == JoinKind.INNER) {
       answers.putAll(right.answers);
     }
     answers.keySet().removeIf(Terms::isVolatile);

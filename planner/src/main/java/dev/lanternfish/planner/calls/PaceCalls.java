@@ -1,11 +1,11 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
@@ -127,7 +127,7 @@ public final class PaceCalls {
         || !estimator.of(join.right()).fitsOneTask(Rels.variables(join.right()))) {
       return Optional.empty();
     }
-    boolean drops = !Rels.keepsEveryLeftRow(join.kind());
+    boolean drops = !join.kind().keepsEveryLeftRow();
     return knownIn(join.left(), order)
         .flatMap(known -> pace(join.left(), known, drops ? Pace.AHEAD : pace))
         .map(

@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.rewrite.PruneUnused;

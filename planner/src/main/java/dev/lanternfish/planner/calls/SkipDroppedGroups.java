@@ -3,9 +3,9 @@ package dev.lanternfish.planner.calls;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
@@ -128,7 +128,7 @@ public final class SkipDroppedGroups {
         // A first join on the keys alone is left to SkipUnjoinedGroups.
         boolean drops = joined || Terms.uses(join.condition(), otherThanKeys());
         rows = join;
-        kept = drops && !Rels.keepsEveryLeftRow(join.kind()) ? rows : kept;
+        kept = drops && !join.kind().keepsEveryLeftRow() ? rows : kept;
         joined = true;
       } else if (node instanceof Rel.Limit limit && everyCondition && needsNoModel(rows)) {
         if (joined || grouping instanceof Rel.Window) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Equality;

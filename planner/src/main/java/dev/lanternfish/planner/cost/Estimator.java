@@ -216,8 +216,10 @@ public final class Estimator {
           case SINGLE, MARK -> left.rows();
           case SEMI -> Math.min(pairs, left.rows());
           case ANTI -> left.rows() * Math.max(1 - matchesPerRow, 0.5);
+          case RIGHT_SEMI, RIGHT_ANTI, IN_MARK ->
+              throw new IllegalStateException("a physical join in a relation");
         };
-    return (Rels.showsRight(join.kind()) ? left.with(right.columns()) : left).withRows(rows);
+    return (join.kind().putsOutPairs() ? left.with(right.columns()) : left).withRows(rows);
   }
 
   private Estimate ofUnion(Rel.SetOperation union) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Join;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.logical.Assignment;
@@ -42,27 +43,27 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
     Set<Variable> leftColumns = Set.copyOf(leftFlow.columns());
     Set<Variable> rightColumns = Set.copyOf(rightFlow.columns());
     List<Term> conjuncts = Logic.conjuncts(join.condition());
-    Join.Kind kind = Join.Kind.valueOf(join.kind().name());
+    JoinKind kind = join.kind();
     List<Equality> keys = new ArrayList<>();
     List<Term> residual = new ArrayList<>();
     for (Term conjunct : conjuncts) {
       Optional<Equality> key = Equality.between(conjunct, leftColumns, rightColumns);
-      boolean nullMatters = join.kind() == Rel.JoinKind.MARK && !Logic.isTwoValued(conjunct);
+      boolean nullMatters = join.kind() == JoinKind.MARK && !Logic.isTwoValued(conjunct);
       if (key.isEmpty() || (nullMatters && conjuncts.size() > 1)) {
         residual.add(conjunct);
       } else {
         keys.add(key.get());
-        kind = nullMatters ? Join.Kind.IN_MARK : kind;
+        kind = nullMatters ? JoinKind.IN_MARK : kind;
       }
     }
     Set<Variable> kept = Sets.union(needed, Terms.variables(residual));
     Side left = side(join.left(), leftFlow, kept, keys.stream().map(Equality::left).toList());
     Side right = side(join.right(), rightFlow, kept, keys.stream().map(Equality::right).toList());
-    Join.Kind swapped = swapped(kind);
+    JoinKind swapped = swapped(kind);
     boolean swap =
         swapped != null
             && left.bytes < right.bytes
-            && (kind == Join.Kind.INNER || (!keys.isEmpty() && right.bytes > TRIVIAL_BYTES));
+            && (kind == JoinKind.INNER || (!keys.isEmpty() && right.bytes > TRIVIAL_BYTES));
     List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
     if (leftFlow.node().isPaced()) {
       return build(kind, inOneTask(left, right), nullsEqual, residual, join);
@@ -80,12 +81,12 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
         estimator.of(rel).bytes(operands.flow().columns()));
   }
 
-  private static Join.@Nullable Kind swapped(Join.Kind kind) {
+  private static @Nullable JoinKind swapped(JoinKind kind) {
     return switch (kind) {
       case INNER, FULL -> kind;
-      case LEFT -> Join.Kind.RIGHT;
-      case SEMI -> Join.Kind.RIGHT_SEMI;
-      case ANTI -> Join.Kind.RIGHT_ANTI;
+      case LEFT -> JoinKind.RIGHT;
+      case SEMI -> JoinKind.RIGHT_SEMI;
+      case ANTI -> JoinKind.RIGHT_ANTI;
       default -> null;
     };
   }
@@ -93,15 +94,15 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
   /** The streamed side and the held one, in one fragment. */
   private record Sides(Side probe, Side build) {}
 
-  private Sides meet(Join.Kind kind, Side probe, Side build) {
-    boolean hashable = !probe.keys.isEmpty() && kind != Join.Kind.IN_MARK;
+  private Sides meet(JoinKind kind, Side probe, Side build) {
+    boolean hashable = !probe.keys.isEmpty() && kind != JoinKind.IN_MARK;
     if (!probe.flow.isDistributed()
         && (!hashable || !build.flow.isDistributed() || build.bytes <= Estimate.MAX_HELD_BYTES)) {
       return inOneTask(probe, build);
     }
     // With a copy of the held side in each task, no task knows which of its rows found no partner.
     boolean canBroadcast =
-        !EnumSet.of(Join.Kind.RIGHT, Join.Kind.FULL, Join.Kind.RIGHT_SEMI, Join.Kind.RIGHT_ANTI)
+        !EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI)
             .contains(kind);
     boolean small =
         build.bytes <= TRIVIAL_BYTES
@@ -153,7 +154,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
   }
 
   private Flow build(
-      Join.Kind kind, Sides sides, List<Boolean> nullsEqual, List<Term> residual, Rel.Join join) {
+      JoinKind kind, Sides sides, List<Boolean> nullsEqual, List<Term> residual, Rel.Join join) {
     Flow probe = sides.probe.flow;
     Flow build = sides.build.flow;
     List<Join.Key> keys =
@@ -188,7 +189,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
           default -> probe.hashedOn();
         };
     List<Assignment> equalKeys =
-        IntStream.range(0, kind == Join.Kind.INNER ? keys.size() : 0)
+        IntStream.range(0, kind == JoinKind.INNER ? keys.size() : 0)
             .mapToObj(i -> new Assignment(sides.build.keys.get(i), sides.probe.keys.get(i)))
             .toList();
     return flows.start(node, columns, probe.placement(), hashedOn).withAliases(equalKeys);

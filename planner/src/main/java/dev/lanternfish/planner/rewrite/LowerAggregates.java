@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -112,7 +113,7 @@ public final class LowerAggregates {
             .toList();
     return new Rel.Compute(
         new Rel.Join(
-            Rel.JoinKind.FULL,
+            JoinKind.FULL,
             groups.aggregate(),
             new Rel.Rows(List.of(emptySet), emptySets),
             Logic.compare(foundSet, "=", emptySet)),

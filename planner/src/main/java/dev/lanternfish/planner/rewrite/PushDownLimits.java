@@ -2,6 +2,7 @@ package dev.lanternfish.planner.rewrite;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -62,7 +63,7 @@ public final class PushDownLimits {
       return rows;
     }
     if (rows instanceof Rel.Join join
-        && join.kind() == Rel.JoinKind.LEFT
+        && join.kind() == JoinKind.LEFT
         && orders(order, join.left())) {
       return Rels.rejoin(join, first(join.left(), limit, order), join.right());
     }

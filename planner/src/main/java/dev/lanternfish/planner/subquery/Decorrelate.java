@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
@@ -126,7 +126,7 @@ final class Domain {
       case Rel.Join join when join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT -> {
         Set<Variable> left = Rels.variables(join.left());
 
-        if ((Rels.keepsEveryLeftRow(join.kind()) || !exact)
+        if ((join.kind().keepsEveryLeftRow() || !exact)
             && Collections.disjoint(needed, Sets.difference(Rels.variables(join), left))) {
           return superset(join.left(), needed, exact);
         }

@@ -3,11 +3,11 @@ package dev.lanternfish.planner.subquery;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -69,10 +70,10 @@ record PullUpConditions(Set<Variable> outer) {
                           List<Term> conditions = new ArrayList<>(right.conditions);
                           List<Term> own = takeCorrelated(join.condition(), conditions);
                           boolean leftIsKept =
-                              join.kind() != Rel.JoinKind.FULL
-                                  && join.kind() != Rel.JoinKind.RIGHT
-                                  && join.kind() != Rel.JoinKind.SINGLE;
-                          if (join.kind() != Rel.JoinKind.INNER
+                              join.kind() != JoinKind.FULL
+                                  && join.kind() != JoinKind.RIGHT
+                                  && join.kind() != JoinKind.SINGLE;
+                          if (join.kind() != JoinKind.INNER
                               && !(leftIsKept && conditions.isEmpty())) {
                             return Optional.empty();
                           }

@@ -2,8 +2,8 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;

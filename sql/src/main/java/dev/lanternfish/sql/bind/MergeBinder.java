@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -149,7 +150,7 @@ final class MergeBinder {
       }
     }
     rows.checkReadable();
-    Rel changed = acting(new Rel.Join(Rel.JoinKind.INNER, rows.all(), source.rel(), on));
+    Rel changed = acting(new Rel.Join(JoinKind.INNER, rows.all(), source.rel(), on));
     List<Term> values = choose(branches, rows.values());
     return new Part(
         StoredRows.countByFile(changed, rows.file()),
@@ -164,7 +165,7 @@ final class MergeBinder {
     Assignment matched = Assignment.of("matched", Terms.TRUE);
     Rel rel =
         new Rel.Join(
-            Rel.JoinKind.LEFT,
+            JoinKind.LEFT,
             rows.numberedInFiles(files, number),
             new Rel.Compute(source.rel(), List.of(matched)),
             on);

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -92,8 +93,7 @@ final class UpdateBinder {
   private Rel withOneMatch(List<String> files, Variable matched) {
     Variable number = new Variable("row", SqlType.BIGINT);
     Rel marked = new Rel.Compute(others.rel(), List.of(new Assignment(matched, Terms.TRUE)));
-    Rel joined =
-        new Rel.Join(Rel.JoinKind.LEFT, rows.numberedInFiles(files, number), marked, where);
+    Rel joined = new Rel.Join(JoinKind.LEFT, rows.numberedInFiles(files, number), marked, where);
     return Windows.firstOfEach(
         joined, new Windows.Arrangement(List.of(rows.file(), number), List.of()));
   }

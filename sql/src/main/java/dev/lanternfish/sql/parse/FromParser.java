@@ -2,7 +2,7 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.plan.logical.Rel.JoinKind;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.FromItem.Alias;

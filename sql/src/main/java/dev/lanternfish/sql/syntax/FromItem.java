@@ -1,7 +1,7 @@
 package dev.lanternfish.sql.syntax;
 
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public sealed interface FromItem {
   record Sample(TableName table, Expression percent) implements FromItem {}
 
   /** A CROSS JOIN is an inner join on TRUE. */
-  record Joined(Rel.JoinKind kind, FromItem left, FromItem right, Criteria criteria)
+  record Joined(JoinKind kind, FromItem left, FromItem right, Criteria criteria)
       implements FromItem {}
 
   /** A join in parentheses, whose alias hides the tables inside it. */
