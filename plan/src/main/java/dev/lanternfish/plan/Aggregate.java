@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * order.
  */
 public record Aggregate(PlanNode input, Step step, List<Integer> keys, List<AggregateCall> calls)
-    implements PlanNode {
+    implements PlanNode.Unary {
   public enum Step {
     /** From rows to results. Only this step has calls with DISTINCT or an order. */
     SINGLE,
@@ -31,10 +31,5 @@ public record Aggregate(PlanNode input, Step step, List<Integer> keys, List<Aggr
             keys.stream().map(input.types()::get),
             calls.stream().map(call -> step == Step.PARTIAL ? call.stateType() : call.type()))
         .toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

@@ -11,17 +11,12 @@ import java.util.stream.Stream;
  * @param input for each row that the gate below lets through, its group's number and the test
  * @param keepOrder whether groups must leave in the order they came
  */
-public record FirstMatch(PlanNode input, boolean keepOrder, Pace pace) implements PlanNode {
+public record FirstMatch(PlanNode input, boolean keepOrder, Pace pace) implements PlanNode.Unary {
 
   @Override
   public List<SqlType> types() {
     GroupGate gate = GroupGate.below(this);
     return Stream.concat(gate.keys().stream().map(gate.types()::get), Stream.of(SqlType.BOOLEAN))
         .toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  * @param outer whether a row for which nothing is generated is kept, once, with NULLs
  */
 public record Generate(PlanNode input, List<Function> functions, boolean ordinality, boolean outer)
-    implements PlanNode {
+    implements PlanNode.Unary {
   public record Function(String function, List<Expr> arguments, List<SqlType> types) {}
 
   @Override
@@ -22,10 +22,5 @@ public record Generate(PlanNode input, List<Function> functions, boolean ordinal
     ImmutableList.Builder<SqlType> types = ImmutableList.<SqlType>builder().addAll(input.types());
     functions.forEach(function -> types.addAll(function.types()));
     return (ordinality ? types.add(SqlType.BIGINT) : types).build();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

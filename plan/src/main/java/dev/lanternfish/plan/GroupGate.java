@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * with its group's number as a last column. Rows that are equal in the keys are a group, and arrive
  * together.
  */
-public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode {
+public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode.Unary {
   public static GroupGate below(PlanNode node) {
     return node instanceof GroupGate gate ? gate : below(node.inputs().getFirst());
   }
@@ -17,10 +17,5 @@ public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode 
   @Override
   public List<SqlType> types() {
     return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT)).toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

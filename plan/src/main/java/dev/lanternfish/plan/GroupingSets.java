@@ -11,7 +11,7 @@ import java.util.List;
  * @param sets each a subset of {@code keys}, by input column
  */
 public record GroupingSets(PlanNode input, List<Integer> keys, List<List<Integer>> sets)
-    implements PlanNode {
+    implements PlanNode.Unary {
   @Override
   public List<SqlType> types() {
     List<SqlType> types = input.types();
@@ -20,10 +20,5 @@ public record GroupingSets(PlanNode input, List<Integer> keys, List<List<Integer
         .addAll(keys.stream().map(types::get).toList())
         .add(SqlType.INTEGER)
         .build();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

@@ -26,7 +26,7 @@ public record ModelCall(
     boolean keepOrder,
     long limit,
     Pace pace)
-    implements PlanNode {
+    implements PlanNode.Unary {
   /**
    * Calls that go out together.
    *
@@ -49,10 +49,5 @@ public record ModelCall(
   @Override
   public List<SqlType> types() {
     return outputs.stream().map(wideTypes()::get).toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

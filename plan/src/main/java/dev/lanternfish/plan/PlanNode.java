@@ -10,25 +10,35 @@ import java.util.stream.Stream;
  * refers to its input's row, unless the node says otherwise. A row may have no columns at all.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
-public sealed interface PlanNode
-    permits Aggregate,
-        Filter,
-        FirstMatch,
-        FirstRows,
-        Generate,
-        GroupGate,
-        GroupingSets,
-        Join,
-        Limit,
-        ModelCall,
-        Project,
-        RemoteSource,
-        Scan,
-        Sort,
-        TableWrite,
-        TopK,
-        ValueRows,
-        Window {
+public sealed interface PlanNode permits Join, RemoteSource, Scan, ValueRows, PlanNode.Unary {
+  /** A node with one input. */
+  sealed interface Unary extends PlanNode
+      permits Aggregate,
+          FirstMatch,
+          Generate,
+          GroupGate,
+          GroupingSets,
+          ModelCall,
+          Project,
+          TableWrite,
+          Window,
+          SameColumns {
+    PlanNode input();
+
+    @Override
+    default List<PlanNode> inputs() {
+      return List.of(input());
+    }
+  }
+
+  /** A node that only drops or reorders rows. */
+  sealed interface SameColumns extends Unary permits Filter, FirstRows, Limit, Sort, TopK {
+    @Override
+    default List<SqlType> types() {
+      return input().types();
+    }
+  }
+
   /** The types of the columns that this node puts out. */
   List<SqlType> types();
 

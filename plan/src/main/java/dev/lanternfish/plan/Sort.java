@@ -1,6 +1,5 @@
 package dev.lanternfish.plan;
 
-import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 
 /**
@@ -10,18 +9,9 @@ import java.util.List;
  *     before it ends. It is all of them only just above a join, which keeps the order of its left
  *     side unless it spills.
  */
-public record Sort(PlanNode input, List<SortKey> keys, int presorted) implements PlanNode {
+public record Sort(PlanNode input, List<SortKey> keys, int presorted)
+    implements PlanNode.SameColumns {
   public Sort(PlanNode input, List<SortKey> keys) {
     this(input, keys, 0);
-  }
-
-  @Override
-  public List<SqlType> types() {
-    return input.types();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

@@ -9,17 +9,12 @@ import java.util.List;
  * out one row a file: its row count, and the writer's description of it. When a plan has this node,
  * those rows are the plan's result.
  */
-public record TableWrite(PlanNode input, WriteTarget target) implements PlanNode {
+public record TableWrite(PlanNode input, WriteTarget target) implements PlanNode.Unary {
   public static final List<Column> COLUMNS =
       List.of(new Column("rows", SqlType.BIGINT), new Column("file", SqlType.BYTEA));
 
   @Override
   public List<SqlType> types() {
     return COLUMNS.stream().map(Column::type).toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Sorts its task's input by partition and order, and adds one column for each function. */
 public record Window(
     PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions)
-    implements PlanNode {
+    implements PlanNode.Unary {
   /**
    * A window function or an aggregate, under PostgreSQL's name.
    *
@@ -56,10 +56,5 @@ public record Window(
   @Override
   public List<SqlType> types() {
     return Stream.concat(input.types().stream(), functions.stream().map(Function::type)).toList();
-  }
-
-  @Override
-  public List<PlanNode> inputs() {
-    return List.of(input);
   }
 }

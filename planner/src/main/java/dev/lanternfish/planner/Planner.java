@@ -23,6 +23,7 @@ import dev.lanternfish.planner.explain.CallEstimator;
 import dev.lanternfish.planner.explain.CallReport;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
+import dev.lanternfish.planner.explain.UnstoppedSites;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.FoldConstants;
@@ -106,7 +107,8 @@ public final class Planner {
         sites,
         () ->
             new CallReport(
-                CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context)))));
+                CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context))),
+                UnstoppedSites.notes(rel)));
   }
 
   private static Rel rewrite(Rel rel, List<UnaryOperator<Rel>> rules) {

@@ -101,6 +101,28 @@ class CallPlacementTest {
   }
 
   @Test
+  void explainSaysWhichOfTwoSubqueriesALimitCannotStop() {
+    String exists =
+        "EXISTS (SELECT FROM tickets WHERE customer = customer_id AND ai_filter(body, '%s'))";
+    String sql = "SELECT name FROM customers WHERE " + exists.formatted("angry?");
+    assertThat(explain(sql + " LIMIT 5"))
+        .contains("FirstMatch paced by the LIMIT")
+        .doesNotContain("whatever the LIMIT");
+    assertThat(explain(sql + " AND " + exists.formatted("solved?") + " LIMIT 5"))
+        .containsOnlyOnce("paced by the LIMIT")
+        .containsOnlyOnce("every qualifying group is asked");
+  }
+
+  @Test
+  void aJoinIsPacedOnlyIfItsOtherSideCanBeHeld() {
+    String sql = "SELECT id FROM tickets JOIN %s = ai_sentiment(body) ORDER BY id LIMIT 5";
+    assertThat(explain(sql.formatted("teams ON topic")))
+        .containsSubsequence(
+            "already in order", "HashJoin", "in order paced by the LIMIT", "Sort by id");
+    assertThat(explain(sql.formatted("customers ON name"))).contains("whatever the LIMIT: a join");
+  }
+
+  @Test
   void aCallThatEveryRowNeedsHasNoGuardedTwin() {
     assertThat(
             explain(

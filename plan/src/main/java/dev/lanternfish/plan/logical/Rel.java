@@ -163,7 +163,12 @@ public sealed interface Rel {
   /**
    * As {@link dev.lanternfish.plan.ModelCall}. Only the planner makes it, from the calls in terms.
    */
-  record Calls(Rel input, List<CallStep> steps, long limit, Pace pace) implements Unary {}
+  record Calls(Rel input, List<CallStep> steps, long limit, Pace pace) implements Unary {
+    /** Whether a LIMIT above stops them. */
+    public boolean isStopped() {
+      return limit != Long.MAX_VALUE || pace != Pace.NONE;
+    }
+  }
 
   record CallStep(List<CallValue> calls, @Nullable Term keep) {}
 

@@ -2,7 +2,6 @@ package dev.lanternfish.planner.algebra;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -12,6 +11,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +150,19 @@ public final class Rels {
     return anyTerm(rel, Terms::hasCalls);
   }
 
+  /** The computed variables that hold an answer, or depend on one. */
+  public static Set<Variable> answers(Rel rel) {
+    Set<Variable> answers = new HashSet<>();
+    for (Rel node : nodes(rel).reversed()) {
+      if (node instanceof Rel.Compute compute) {
+        compute.assignments().stream()
+            .filter(one -> Terms.hasCalls(one.value()) || Terms.uses(one.value(), answers))
+            .forEach(one -> answers.add(one.variable()));
+      }
+    }
+    return answers;
+  }
+
   /** The order that the relation's rows are sure to have. */
   public static List<Ordering> order(Rel rel) {
     return switch (rel) {
@@ -170,8 +183,7 @@ public final class Rels {
   public static boolean isLimited(Rel rel) {
     return switch (rel) {
       case Rel.Limit limit when limit.count() != Long.MAX_VALUE -> true;
-      case Rel.Calls calls when calls.limit() != Long.MAX_VALUE || calls.pace() != Pace.NONE ->
-          true;
+      case Rel.Calls calls when calls.isStopped() -> true;
       case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
       default -> false;
     };

@@ -23,13 +23,15 @@ public final class RowNumbers {
         List.of(new Rel.WindowValue(number, FUNCTION, List.of(), null, Rel.Frame.DEFAULT)));
   }
 
-  /**
-   * The highest number that passes a condition, if the window does nothing but number its rows.
-   * Otherwise {@link Limit#ALL}.
-   */
+  /** Whether the window does nothing but number its rows. */
+  public static boolean areAllOf(Rel.Window window) {
+    return window.calls().stream().allMatch(call -> call.function().equals(FUNCTION));
+  }
+
+  /** The highest number of such a window that passes a condition. Otherwise {@link Limit#ALL}. */
   public static long highestKept(Rel.Window window, Term condition) {
     long highest = Limit.ALL;
-    if (window.calls().stream().allMatch(call -> call.function().equals(FUNCTION))) {
+    if (areAllOf(window)) {
       for (Term conjunct : Logic.conjuncts(condition)) {
         if (conjunct instanceof Term.Call(String operator, List<Term> operands, _)
             && Set.of("<", "<=", "=").contains(operator)

@@ -6,7 +6,6 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -95,15 +94,8 @@ public final class Ties {
   }
 
   private static List<Ordering> total(List<Ordering> order, Rel input) {
-    Set<Variable> answers = new HashSet<>();
-    for (Rel node : Rels.nodes(input).reversed()) {
-      if (node instanceof Rel.Compute compute) {
-        // An answer follows from the other columns, and sorting by it would ask about every row.
-        compute.assignments().stream()
-            .filter(one -> Terms.hasCalls(one.value()) || Terms.uses(one.value(), answers))
-            .forEach(one -> answers.add(one.variable()));
-      }
-    }
+    // An answer follows from the other columns, and sorting by it would ask about every row.
+    Set<Variable> answers = Rels.answers(input);
     List<Term> sorted = order.stream().map(Ordering::value).toList();
     Stream<Ordering> ties =
         Rels.variables(input).stream()

@@ -51,7 +51,8 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
       return left.over(unlinked(conjuncts));
     }
     CostlyConditions conditions = CostlyConditions.of(conjuncts);
-    boolean betterByRow = demand.limited() || !left.predicates().isEmpty();
+    boolean betterByRow =
+        demand.limited() || !left.predicates().isEmpty() || Rels.hasCalls(join.left());
     return !canRereadLeft() || (betterByRow && canList(conditions, linking))
         ? rowByRow(left, conditions, linking)
         : left.over(asSubquery(conjuncts, true));

@@ -166,7 +166,8 @@ final class DeferThroughJoin {
                 conjunct ->
                     Terms.anyPart(
                         conjunct, part -> part instanceof Term.ModelAnswer && uses(part, held)))
-        && held.predicates().isEmpty();
+        && held.predicates().isEmpty()
+        && estimator.of(held.rel()).fitsOneTask(Rels.variables(held.rel()));
   }
 
   private Optional<Equality> asKey(Term conjunct) {

@@ -15,7 +15,7 @@ import java.util.Set;
  * How many of a relation's rows the nodes above it need.
  *
  * @param limited whether a LIMIT, or a client that stops reading, takes only some
- * @param sortedBy the variables of the first key of a sort that comes before that, if there is one
+ * @param sortedBy the variables of a sort that comes before that, if there is one
  * @param paces whether the nodes in between will let {@link PaceCalls} through
  * @param condition that of a filter just above
  */
@@ -28,9 +28,8 @@ record Demand(boolean limited, Set<Variable> sortedBy, boolean paces, Term condi
       case Rel.Limit limit when limit.count() != Limit.ALL ->
           new Demand(true, Set.of(), true, Logic.TRUE);
       case Rel.Aggregate _ -> ALL;
-      case Rel.Sort sort when !sort.orderBy().isEmpty() ->
-          new Demand(
-              limited, Terms.variables(sort.orderBy().getFirst().value()), paces, Logic.TRUE);
+      case Rel.Sort sort ->
+          new Demand(limited, Terms.variables(Rels.terms(sort)), paces, Logic.TRUE);
       case Rel.Window window ->
           new Demand(limited, Set.copyOf(Rels.defined(window)), false, Logic.TRUE);
       case Rel.Compute compute -> {

@@ -19,8 +19,9 @@ import java.util.Set;
 /**
  * Where answers are aggregated and the groups are then joined by their keys, asks only about the
  * groups that have a partner. Those calls cannot wait for the join, so the other side is read a
- * second time, for a semi-join below the aggregate. Partitions of a window are groups too. Where
- * the keys say nothing about the groups, the calls still wait for any partner to exist.
+ * second time, for a semi-join below the aggregate. Partitions of a window are groups too, and so
+ * is each row that takes a sample above temperature 0. Where the keys say nothing about the groups,
+ * the calls still wait for any partner to exist.
  */
 public final class SkipUnjoinedGroups {
   /** The other side, with only the columns of its keys. */
@@ -117,12 +118,20 @@ public final class SkipUnjoinedGroups {
       case Rel.Unary node -> {
         List<Equality> lowered = lower(node, keys);
         Rel input = restrict(node.input(), lowered);
-        boolean groups = node instanceof Rel.Aggregate || node instanceof Rel.Window;
+
         boolean helps =
             !lowered.isEmpty() || (input.equals(node.input()) && !Rels.hasExactlyOneRow(partners));
-        yield Rels.withInput(node, groups && helps ? semiJoin(input, lowered) : input);
+        yield Rels.withInput(node, helps && holdsCalls(node) ? semiJoin(input, lowered) : input);
       }
     };
+  }
+
+  /** Whether the calls at or below a node cannot be deferred past it. */
+  private static boolean holdsCalls(Rel node) {
+    return node instanceof Rel.Aggregate
+        || node instanceof Rel.Window
+        || Rels.terms(node).stream()
+            .anyMatch(term -> Terms.hasCalls(term) && Terms.isVolatile(term));
   }
 
   private Rel semiJoin(Rel rows, List<Equality> keys) {

@@ -95,10 +95,21 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
     return bytes(variables) <= MAX_HELD_BYTES;
   }
 
-  /** How many different combinations the terms have in these rows. */
+  /**
+   * How many different combinations the terms have in these rows. Those from one table have no more
+   * than it has rows.
+   */
   public double distinct(List<Term> terms) {
-    return Math.min(
-        rows, terms.stream().mapToDouble(term -> of(term).distinct()).reduce(1, (a, b) -> a * b));
+    Map<Double, Double> byTable = new HashMap<>();
+    terms.stream()
+        .map(this::of)
+        .forEach(
+            values ->
+                byTable.merge(
+                    values.tableRows,
+                    values.distinct,
+                    (a, b) -> Math.min(a * b, Math.max(values.tableRows, Math.max(a, b)))));
+    return Math.min(rows, byTable.values().stream().reduce(1.0, (a, b) -> a * b));
   }
 
   Estimate withRows(double newRows) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.cost;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Limit;
@@ -99,7 +100,7 @@ public final class Estimator {
             Math.min(passing.rows(), passing.distinct(first.partitionBy()) * first.count()));
       }
       case Rel.Sort sort -> of(sort.input());
-      case Rel.Window window -> of(window.input());
+      case Rel.Window window -> ofWindow(window);
     };
   }
 
@@ -160,6 +161,16 @@ public final class Estimator {
   private static Estimate filtered(Estimate input, Term condition) {
     return input.withRows(
         Math.max(input.rows() * Selectivity.of(condition, input), Math.min(input.rows(), 1)));
+  }
+
+  private Estimate ofWindow(Rel.Window window) {
+    Estimate input = of(window.input());
+    if (!RowNumbers.areAllOf(window)) {
+      return input;
+    }
+    double size = Math.max(1, input.rows() / Math.max(1, input.distinct(window.partitionBy())));
+    return input.with(
+        Maps.toMap(Rels.defined(window), number -> Estimate.Values.unknown(number.type(), size)));
   }
 
   private Estimate firstOfEach(Rel.Window window, Term condition) {

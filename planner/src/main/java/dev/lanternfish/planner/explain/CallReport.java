@@ -11,8 +11,12 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
-/** The lines of EXPLAIN that say what the model calls cost. */
-public record CallReport(List<SiteEstimate> sites) {
+/**
+ * The lines of EXPLAIN that say what the model calls cost.
+ *
+ * @param notes by the site's id
+ */
+public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
   public List<String> estimated() {
     if (sites.isEmpty()) {
       return List.of("Model calls: none");
@@ -22,11 +26,8 @@ public record CallReport(List<SiteEstimate> sites) {
       lines.add(
           label(site.site())
               + usage(site.calls(), site.inputTokens(), site.outputTokens(), site.cost()));
-      if (site.neededBy() != null) {
-        lines.add(
-            "     every qualifying row is asked, whatever the LIMIT: "
-                + site.neededBy()
-                + " needs the answers");
+      if (notes.containsKey(site.site().id())) {
+        lines.add("     " + notes.get(site.site().id()));
       }
     }
     lines.add(

@@ -2,29 +2,21 @@ package dev.lanternfish.planner.explain;
 
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a call site is expected to use if no answer is stored yet.
  *
  * @param calls inputs sent
  * @param requests fewer than the calls where one request carries several
- * @param neededBy the clause that needs every row's answer, whatever the LIMIT, or null
  */
 public record SiteEstimate(
-    CallSite site,
-    double calls,
-    double requests,
-    double inputTokens,
-    double outputTokens,
-    @Nullable String neededBy) {
+    CallSite site, double calls, double requests, double inputTokens, double outputTokens) {
   private static final double BYTES_PER_TOKEN = 4;
   private static final double INSTRUCTION_TOKENS = 15;
   private static final double EMBEDDINGS_PER_REQUEST = 256;
   private static final double AGGREGATED_TOKENS_PER_CALL = 3000;
 
-  static SiteEstimate of(
-      CallSite site, double rows, double bytesPerRow, @Nullable String neededBy) {
+  static SiteEstimate of(CallSite site, double rows, double bytesPerRow) {
     ModelFunction function = site.function();
     double textTokens = Math.ceil(bytesPerRow / BYTES_PER_TOKEN);
     double parts =
@@ -56,8 +48,7 @@ public record SiteEstimate(
         calls,
         requests,
         Math.rint(rows) * textTokens + requests * instruction,
-        calls * (cap > 0 ? Math.min(cap, answer) : answer),
-        neededBy);
+        calls * (cap > 0 ? Math.min(cap, answer) : answer));
   }
 
   SiteEstimate plus(SiteEstimate other) {
@@ -66,8 +57,7 @@ public record SiteEstimate(
         calls + other.calls,
         requests + other.requests,
         inputTokens + other.inputTokens,
-        outputTokens + other.outputTokens,
-        neededBy != null ? neededBy : other.neededBy);
+        outputTokens + other.outputTokens);
   }
 
   public double cost() {

@@ -7,7 +7,6 @@ import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
-import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
@@ -148,7 +147,7 @@ public final class PhysicalPlanner {
       case Rel.Calls calls ->
           callPlanner.calls(
               calls,
-              readInPart || calls.limit() != Limit.ALL || calls.pace() != Pace.NONE
+              readInPart || calls.isStopped()
                   ? flows.gather(input)
                   : spreadIfLarge(input, calls.input(), COORDINATOR_ROWS));
     };

@@ -14,7 +14,6 @@ import dev.lanternfish.planner.cost.Selectivity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -24,22 +23,15 @@ import java.util.Set;
  */
 public final class OrderJoins {
   private final Estimator estimator;
-  private final Set<Variable> answers = new HashSet<>();
+  private final Set<Variable> answers;
 
-  private OrderJoins(Estimator estimator) {
+  private OrderJoins(Estimator estimator, Set<Variable> answers) {
     this.estimator = estimator;
+    this.answers = answers;
   }
 
   public static Rel apply(Rel rel, Estimator estimator) {
-    OrderJoins rule = new OrderJoins(estimator);
-    for (Rel node : Rels.nodes(rel).reversed()) {
-      if (node instanceof Rel.Compute compute) {
-        compute.assignments().stream()
-            .filter(one -> rule.isCostly(one.value()))
-            .forEach(one -> rule.answers.add(one.variable()));
-      }
-    }
-    return rule.order(rel);
+    return new OrderJoins(estimator, Rels.answers(rel)).order(rel);
   }
 
   private record Part(Rel rel, Set<Variable> variables) {
