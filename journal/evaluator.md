@@ -39,9 +39,19 @@ function's semantics.
 ## Regular expressions
 
 `java.util.regex` backtracks, and a cancel cannot stop it in the middle of `(a+)+$`. RE2/J is linear,
-at the price of back references and lookaround, which are refused. Linear is not yet bounded: counted
+at the price of back references and lookaround. Linear is not yet bounded: counted
 repeats are expanded, so `((a{200}){200}){200}` would be eight million instructions. The translation
 to RE2's syntax therefore estimates the program's size and refuses a large one.
+
+RE2/J alone gave wrong answers: `\ycaf\y` matched `café`, and `(.*?)(\d+)` took the first match where PostgreSQL takes the
+shortest. Refusing `\y` on such text would fail a scan at its first accent. An engine of our own, working on sets of
+positions, would be exact, and was not built. Instead those cases run on `java.util.regex`, over a text that counts its
+reads and stops at 2,000 a character. That also gave lookaround and back references.
+
+On 1,500 random patterns every match then had PostgreSQL's extent, but 17 of another 1,500 divided it differently among
+the groups. Such a pattern is now matched again with every preference reversed, and its groups are refused if they
+change. About one in a thousand still differed. Those nest quantifiers and choices in a few ways, which are now refused
+whatever the text. Of 32,000 fresh patterns, made to be awkward, 3,848 were refused and none differed.
 
 ## Checking against PostgreSQL
 

@@ -16,6 +16,7 @@ spilled partitions is then plain concatenation of streams, and not a state machi
 | Aggregation | The table freezes. Rows of groups it has are still added, and other rows go to 16 files by hash. | Writing out partial states needs every aggregate to have one, and `array_agg` and percentiles gain nothing from that. |
 | DISTINCT, ordered and collecting aggregates | Their rows always go through a sorter, keyed by group. | A frozen table does not stop a group's set or list from growing. One sorter serves all three, and percentiles keep only the wanted ranks. |
 | Join | Both sides go to 16 files. A file that still does not fit is split again, twice at most. After that the right rows are loaded a part at a time, with one byte for each left row to carry its outcome. | Splitting alone never ends when the rows share a key, or when there is no key. |
+| Window | The sorted rows are cut into chunks, which go to files of 256. Each chunk leaves in memory where its partitions and peers start. A frame reads chunks back through a 16 MB cache. | Streaming operators for `row_number`, `lag` and running sums would avoid the second write, but `sum(x) OVER ()` and `ntile` need the partition's end first. One store with access by row number serves every function and frame. |
 | Sort | The runs in memory merge into a file, and 16 files of a generation into one. | Without generations, a megabyte of memory and 10 GB of rows would need 10,000 open files. |
 
 The tests run each operator in a pool of one byte, against a row-at-a-time reference. They found one
@@ -24,7 +25,10 @@ with 53200 in exactly the state in which its input had spilled. Up to 16 MB of r
 without asking. Real queries on 1 GB workers showed the other half of it: a sorter that had spilled
 kept its last runs in memory while `string_agg` wanted room for their results. It now spills those too.
 
-A window's partition does not spill. A frame can reach any of its rows.
+A window's partition at first had to fit in memory, since a frame can reach any of its rows. But every edge of a frame
+moves only forward, so reading back is sequential. One partition of 50 million rows on a 1 GB worker took 10 s for
+`sum(id) OVER ()`, 17 s for `lag`, 24 s for a running sum, 29 s for `row_number` in another order and 37 s for a sum of
+the last 100 rows (one run each, five cores of a busy machine).
 
 ## Keys
 

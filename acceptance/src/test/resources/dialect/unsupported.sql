@@ -38,6 +38,7 @@ SELECT regexp_match('123', '(\d+)+')
 SELECT repeat('a', 5000) ~ '(?=a)a*a*a*b'
 SELECT ARRAY['tickets'::regclass]::text
 SELECT (ARRAY[1, 2])[1:2][1:1]
+SELECT regexp_match('ab', '(?:a|ab)??(b?)')
 SELECT to_char(12, 'RN')
 SELECT jsonb_path_query('[1]', '$.size()')
 SELECT CASE floor(random() * 2) WHEN 0 THEN id + 1 WHEN 1 THEN id END FROM tickets

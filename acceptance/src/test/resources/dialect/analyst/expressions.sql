@@ -62,7 +62,7 @@ SELECT 'café' ~ '\ycaf\y', 'un été' ~ '\mété\M', regexp_match('abc01234xyz'
 SELECT regexp_replace('aa bb', '(.)\1', '\1', 'g'), regexp_replace('é_a-b', '[\W_]+', '', 'g'), 'ABC' ~ '(?i)abc', regexp_replace('a’b!', '[[:punct:]]', '', 'g'), regexp_replace(E'a\u2003b\u00a0c\013d', '\s', '_', 'g'), regexp_match('a=1;b=2;', '\w+=(.*?);')
 SELECT regexp_replace('<a>x</a>', '<.*?>', '', 'g'), regexp_match('abab', '(a|b)*'), regexp_match('x', '(a)?(x)'), 'a{b' ~ 'a{b', regexp_split_to_array('a, b;c', '[,;]\s*'), regexp_substr('a1b22', '(\d)(\d)', 1, 1, '', 2)
 SELECT regexp_instr('a1b22', '\d+', 1, 2, 1), E'a\nb' ~ '(?n)^b', E'a\nb' ~ '(?m)a.b', E'a\n' ~ 'a$', 'a.b' ~ '***=a.b', 'ab' ~ '[[:<:]]ab'
-SELECT regexp_replace('aXb', 'x', '-', 'gi'), regexp_replace('abc', '', '-', 'g'), regexp_replace('aaa', 'a', 'b', 1, 2, 'g'), regexp_replace('aaa', 'a', 'b', 2), regexp_match('ab', '(?:a|ab)??(b?)'), regexp_match('http://a.com/x/y', '^https?://(.*?)/')
+SELECT regexp_replace('aXb', 'x', '-', 'gi'), regexp_replace('abc', '', '-', 'g'), regexp_replace('aaa', 'a', 'b', 1, 2, 'g'), regexp_replace('aaa', 'a', 'b', 2), regexp_match('http://a.com/x/y', '^https?://(.*?)/')
 SELECT regexp_match('aaa', '(a*)(a*?)'), regexp_replace('a😀b', '[^\x00-\x7F]', '', 'g'), 'a' SIMILAR TO '[[:alpha:]_]%', '_' SIMILAR TO '[[:alpha:]_]', regexp_match('a-b', '[\w-]+'), regexp_count('aaa', '^a', 2)
 SELECT E'\n' ~ '\D', 'É' ~* '[[:lower:]]'
 SELECT lpad(5, 3, '0')
@@ -118,3 +118,5 @@ SELECT ROW(1, NULL, 'a b', '', ARRAY[1, 2], true)::text, concat((1, 2), 'x')
 SELECT var_pop(x) FROM unnest('{0, 1e300}'::float8[]) x
 SET TimeZone = 'CET'
 SELECT to_char(timestamptz '2026-07-01 12:00+00', 'HH24 TZ'), timestamptz '2026-07-01 12:00+00' AT TIME ZONE 'CET'
+SELECT (SELECT r::text FROM (SELECT 'users'::regclass r) t), column1::text FROM (VALUES ('users'::regclass)) v
+SELECT regexp_match('a.b@c-d.co.uk', '([\w.]+)@((?:[\w-]+\.)+\w+)'), regexp_match('5 lbs', '(\d+)\s*(kg|lbs?)'), regexp_match('A - b - c', '^(.*?)\s*-\s*(.*)$'), regexp_replace('😀a😀', '(?!a)', '-', 'g')

@@ -67,8 +67,7 @@ public final class ConstantFolder {
       if (!raises) {
         return expr;
       }
-      // Errors leave values out, since those may be a table's text. A literal is the statement's
-      // own.
+      // Errors leave out values, which may be a table's text. A literal is the statement's own.
       if (expr instanceof Expr.Special
           && expr.arguments().getFirst() instanceof Expr.Constant literal
           && literal.type().kind() == Kind.UNKNOWN) {

@@ -60,8 +60,7 @@ record CallNode(
     try {
       return kernel.apply(new Kernel.Batch(values, size, type, context));
     } catch (ArithmeticException | DateTimeException e) {
-      // Kernels use exact arithmetic and java.time, and leave the naming of an overflow to this
-      // place.
+      // Kernels use exact arithmetic and java.time, and leave it to this place to name an overflow.
       throw Errors.outOfRange(type);
     }
   }

@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads dates and times in the spellings that PostgreSQL takes with DateStyle ISO, MDY. */
-public final class DateTimeParser {
+final class DateTimeParser {
   private static final int MAX_LENGTH = 128;
   private static final String DATE =
       "(?:(?:sun|mon|tue|wed|thu|fri|sat)[a-z]*,? +)?(?:"

@@ -1,7 +1,6 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -112,7 +111,6 @@ public final class ArrayFunctions {
     library.add("array_fill(T, int4[]) T[]", ArrayFunctions::fill).seesNulls();
     library.add("array_shuffle(T[]) T[]", row -> shuffled(row.array(0))).volatileResult();
     library.add("array_sample(T[], int4) T[]", ArrayFunctions::sample).volatileResult();
-    library.add("width_bucket(O, T[]) int4", ArrayFunctions::bucket);
   }
 
   /** ARRAY[...]. */
@@ -196,23 +194,6 @@ public final class ArrayFunctions {
       throw Errors.invalidParameter("sample size must be between 0 and " + row.array(0).size());
     }
     return shuffled(row.array(0)).subList(0, row.integer(1));
-  }
-
-  /** How many of the ascending thresholds the value reaches. */
-  private static int bucket(Row row) {
-    List<?> thresholds = row.array(1);
-    if (thresholds.stream().anyMatch(Objects::isNull)) {
-      throw new SqlException(
-          SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
-    }
-    Comparator<Object> order = Ordering.ofValues(row.type(0));
-    if (!Comparators.isInOrder(thresholds, order)) {
-      throw SqlException.unsupported("width_bucket with thresholds that are not sorted");
-    }
-    return (int)
-        thresholds.stream()
-            .filter(threshold -> order.compare(threshold, row.value(0)) <= 0)
-            .count();
   }
 
   private static Object trim(Row row) {

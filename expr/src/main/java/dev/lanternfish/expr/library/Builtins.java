@@ -10,6 +10,7 @@ public final class Builtins {
     Comparison.declare(LIBRARY);
     Arithmetic.declare(LIBRARY);
     MathFunctions.declare(LIBRARY);
+    Buckets.declare(LIBRARY);
     Like.declare(LIBRARY);
     StringFunctions.declare(LIBRARY);
     Quoting.declare(LIBRARY);
@@ -22,6 +23,7 @@ public final class Builtins {
     TemplateFunctions.declare(LIBRARY);
     JsonReading.declare(LIBRARY);
     JsonBuilding.declare(LIBRARY);
+    JsonEditing.declare(LIBRARY);
     JsonPath.declare(LIBRARY);
     ArrayFunctions.declare(LIBRARY);
     Series.declare(LIBRARY);

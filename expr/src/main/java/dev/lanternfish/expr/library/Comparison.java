@@ -75,7 +75,7 @@ public enum Comparison implements Kernel {
             return (left, right) -> comparison.holds(order.compare(left, right));
           });
     }
-    library.alias("!=", "<>");
+
     library
         .add(
             "nullif(O, O) O",
@@ -142,10 +142,11 @@ public enum Comparison implements Kernel {
     return new Selection(rows, count);
   }
 
-  private int outcome(
-      long left,
-      long right) { // The sign of the difference, corrected for overflow, since a compiled
-    // comparison may branch.
+  /**
+   * Goes by the sign of the difference, corrected for overflow, since a compiled comparison may
+   * branch.
+   */
+  private int outcome(long left, long right) {
     long difference = left - right;
     long less = (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
     return (outcomes >> (1 + (less | ((difference | -difference) >>> 63)))) & 1;

@@ -41,7 +41,6 @@ final class DateTimeFunctions {
       library.add(
           "age(" + type + ") interval",
           row -> age(Times.startOfDay(Times.day(localNow(row))), local(row, 0)));
-      library.add("date(" + type + ") date", row -> Times.day(local(row, 0)));
     }
     for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
       library.add("isfinite(" + type + ") bool", _ -> true);
@@ -73,7 +72,7 @@ final class DateTimeFunctions {
   }
 
   /** A timestamp argument as the session's clocks show it. */
-  static long local(Row row, int index) {
+  private static long local(Row row, int index) {
     return Times.toLocal(row.whole(index), Times.zoneOf(row.type(index), row.zone()));
   }
 

@@ -114,9 +114,6 @@ final class MathFunctions {
         "power(numeric, numeric) numeric",
         row -> Transcendentals.power(row.numeric(0), row.numeric(1)));
     library.add("factorial(int8) numeric", row -> factorial(row.whole(0)));
-    library.add(
-        "width_bucket(numeric, numeric, numeric, int4) int4",
-        row -> bucket(row.numeric(0), row.numeric(1), row.numeric(2), row.integer(3)));
   }
 
   private static void declareFloats(Library library) {
@@ -183,9 +180,6 @@ final class MathFunctions {
                     + (row.count() > 1 ? row.real(1) : 1)
                         * ThreadLocalRandom.current().nextGaussian())
         .volatileResult();
-    library.add(
-        "width_bucket(float8, float8, float8, int4) int4",
-        row -> bucket(row.real(0), row.real(1), row.real(2), row.integer(3)));
   }
 
   private static double sqrt(double x) {
@@ -220,44 +214,6 @@ final class MathFunctions {
     return base == 1 || (base == -1 && infinite)
         ? 1
         : Floats.check(Math.pow(base, exponent), infinite, infinite || base == 0);
-  }
-
-  /** Inside the bounds, the bucket follows from the rounding of floats. */
-  private static int bucket(double value, double first, double last, int count) {
-    if (Double.isNaN(value) || !Double.isFinite(first) || !Double.isFinite(last)) {
-      throw new SqlException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
-          "the operand must be a number, and the bounds finite");
-    }
-    int exact =
-        bucket(
-            new BigDecimal(Math.clamp(value, -Double.MAX_VALUE, Double.MAX_VALUE)),
-            new BigDecimal(first),
-            new BigDecimal(last),
-            count);
-    return exact < 1 || exact > count
-        ? exact
-        : 1
-            + Math.min(
-                count - 1, (int) (count * ((value / 2 - first / 2) / (last / 2 - first / 2))));
-  }
-
-  private static int bucket(BigDecimal value, BigDecimal first, BigDecimal last, int count) {
-    if (count <= 0 || first.compareTo(last) == 0) {
-      throw new SqlException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
-          count <= 0 ? "count must be greater than zero" : "lower bound cannot equal upper bound");
-    }
-    BigDecimal buckets = BigDecimal.valueOf(count);
-    return Math.addExact(
-        1,
-        value
-            .subtract(first)
-            .multiply(buckets)
-            .divide(last.subtract(first), 0, RoundingMode.FLOOR)
-            .max(BigDecimal.ONE.negate())
-            .min(buckets)
-            .intValueExact());
   }
 
   private static Overload addFloat(Library library, String name, DoubleUnaryOperator function) {

@@ -11,11 +11,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
-/** Functions about the statement itself. */
+/** Functions about the statement itself, and those that only the binder calls. */
 final class SystemFunctions {
   private SystemFunctions() {}
 
   static void declare(Library library) {
+    // The number keeps two volatile inputs of aggregates from being taken for one.
     library.add("numbered_draw(T, int4) T", row -> row.value(0));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
@@ -44,8 +45,7 @@ final class SystemFunctions {
                                 false,
                                 row.batch().context())))
         .seesNulls();
-    // Volatile, so that it is never folded. Its call may declare any type, since it returns
-    // nothing.
+    // Volatile, so that it is never folded. It never returns, so its call may declare any type.
     library
         .add(
             "raise_error(text, text) text",

@@ -104,9 +104,11 @@ public final class Regex {
 
   /** The groups, if the opposite preferences give the same ones. */
   private List<@Nullable String> onlySplit(String text, Match match) {
-    if (!match.groups().isEmpty() && !match.groups().equals(mirror.get().groupsOf(text, match))) {
+    if (!match.groups().isEmpty()
+        && (syntax.splitsUnpredictably()
+            || !match.groups().equals(mirror.get().groupsOf(text, match)))) {
       throw SqlException.unsupported(
-          "reading the groups of a match that a repeated group or a choice can divide in several ways");
+          "reading groups where a repeated group or a choice may divide the match in several ways");
     }
     return match.groups();
   }
@@ -134,6 +136,6 @@ public final class Regex {
   }
 
   private boolean prefersShortest() {
-    return syntax.whole().preference() == RegexSyntax.Preference.SHORTEST;
+    return syntax.whole().preference() == Piece.Preference.SHORTEST;
   }
 }

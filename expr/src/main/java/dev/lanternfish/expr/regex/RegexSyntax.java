@@ -2,22 +2,19 @@ package dev.lanternfish.expr.regex;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.regex.Piece.Preference;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a PostgreSQL pattern for RE2/J and for java.util.regex, and notes what it needs of them.
  */
 final class RegexSyntax {
-  /** Counted repeats are expanded, so nested ones multiply the size of the program. */
-  private static final long MAX_PROGRAM = 20_000;
 
   private static final int MAX_DEPTH = 100;
   private static final int MAX_COUNT = 255;
@@ -28,57 +25,22 @@ final class RegexSyntax {
   private static final Pattern CONSTRAINT = Pattern.compile("[$^]|\\\\[AZyYmM]|\\[\\[:[<>]:]]");
   private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9])(?!\\d)");
 
-  /**
-   * Whether a part would rather match much or little. The first part that cares decides for the
-   * whole.
-   */
-  enum Preference {
-    NONE,
-    LONGEST,
-    SHORTEST
-  }
-
-  /**
-   * @param size about the size of its program
-   */
-  record Piece(String linear, String backtracking, long size, Preference preference) {
-    static Piece of(String text) {
-      return new Piece(text, text, 1, Preference.NONE);
-    }
-
-    static Piece join(List<Piece> pieces, String separator) {
-      long size = pieces.stream().mapToLong(Piece::size).sum();
-      if (size > MAX_PROGRAM) {
-        throw invalid("regular expression is too complex");
-      }
-      return new Piece(
-          pieces.stream().map(Piece::linear).collect(Collectors.joining(separator)),
-          pieces.stream().map(Piece::backtracking).collect(Collectors.joining(separator)),
-          size,
-          pieces.stream()
-              .map(Piece::preference)
-              .filter(preference -> preference != Preference.NONE)
-              .findFirst()
-              .orElse(Preference.NONE));
-    }
-
-    Piece between(String before, String after, long times, Preference outer) {
-      return new Piece(before + linear + after, before + backtracking + after, size * times, outer);
-    }
-  }
-
   private final Cursor in;
   private final Options options;
   private final boolean mirrored;
   private final Characters characters;
   private final Piece whole;
-  private final Set<Preference> quantifiers = EnumSet.noneOf(Preference.class);
+
   private int groups;
+  private int unevenChoices;
+  private int lazyQuantifiers;
+  private int greedyQuantifiers;
   private int lookarounds;
   private boolean needsBacktracking;
   private boolean hasWordEdges;
   private boolean branches;
   private boolean splitsUnevenly;
+  private boolean splitsUnpredictably;
 
   /**
    * @param mirrored whether each quantifier and choice is to prefer the opposite
@@ -90,9 +52,13 @@ final class RegexSyntax {
     this.characters = new Characters(in, options);
     this.whole =
         options.literal()
-            ? Piece.join(
-                options.body().codePoints().mapToObj(Characters::literal).map(Piece::of).toList(),
-                "")
+            ? Piece.sequence(
+                options
+                    .body()
+                    .codePoints()
+                    .mapToObj(Characters::literal)
+                    .map(Piece::character)
+                    .toList())
             : alternatives(0);
     if (!options.literal() && !in.atEnd()) {
       throw invalid("parentheses () not balanced");
@@ -122,15 +88,24 @@ final class RegexSyntax {
    * prefers.
    */
   boolean firstMatchIsBest() {
-    return !branches && quantifiers.size() < 2;
+    return !branches && (lazyQuantifiers == 0 || greedyQuantifiers == 0);
   }
 
   /**
-   * Whether it repeats a group, or has a choice, whose length varies. PostgreSQL may then divide a
+   * Whether it repeats a group or has a choice whose length varies. PostgreSQL may then divide a
    * match among the groups in another way than either engine.
    */
   boolean splitsUnevenly() {
-    return splitsUnevenly;
+    return splitsUnevenly || unevenChoices > 0 || splitsUnpredictably;
+  }
+
+  /**
+   * Whether it repeats a choice of varying length or a group that can match nothing, or has a lazy
+   * quantifier under a choice, or grouped or nested with another quantifier. Even opposite
+   * preferences may then agree on the wrong groups.
+   */
+  boolean splitsUnpredictably() {
+    return splitsUnpredictably;
   }
 
   private Piece alternatives(int depth) {
@@ -138,13 +113,14 @@ final class RegexSyntax {
       throw invalid("regular expression is too complex");
     }
     int groupsBefore = groups;
+    int lazyBefore = lazyQuantifiers;
     List<Piece> choices = new ArrayList<>();
     do {
       List<Piece> sequence = new ArrayList<>();
       while (!in.atEnd() && !in.at("|") && !in.at(")")) {
         sequence.add(term(depth));
       }
-      choices.add(Piece.join(sequence, ""));
+      choices.add(Piece.sequence(sequence));
     } while (in.accept("|"));
     if (choices.size() == 1) {
       return choices.getFirst();
@@ -154,11 +130,13 @@ final class RegexSyntax {
     if (groups == groupsBefore) {
       choices.sort(Comparator.comparingLong(choice -> mirrored ? choice.size() : -choice.size()));
     }
-    splitsUnevenly |=
-        depth > 0
-            && (groups > groupsBefore
-                || choices.stream().anyMatch(choice -> choice.preference() != Preference.NONE));
-    return Piece.join(choices, "|").between("", "", 1, Preference.LONGEST);
+    if (depth > 0
+        && (groups > groupsBefore
+            || choices.stream().anyMatch(choice -> choice.preference() != Preference.NONE))) {
+      unevenChoices++;
+    }
+    splitsUnpredictably |= depth > 0 && lazyQuantifiers > lazyBefore;
+    return Piece.choice(choices);
   }
 
   private Piece term(int depth) {
@@ -176,11 +154,11 @@ final class RegexSyntax {
       }
       needsBacktracking = true;
       branches = true;
-      return quantified(Piece.of(reference.group()), true);
+      return quantified(Piece.character(reference.group()), true);
     }
     Matcher opening = in.accept(OPENING);
     return opening == null
-        ? quantified(Piece.of(characters.read()), false)
+        ? quantified(Piece.character(characters.read()), false)
         : group(opening.group(), depth);
   }
 
@@ -189,15 +167,24 @@ final class RegexSyntax {
     boolean captures = opening.equals("(") && lookarounds == 0;
     groups += captures ? 1 : 0;
     lookarounds += looks ? 1 : 0;
+    int lazyBefore = lazyQuantifiers;
+    int greedyBefore = greedyQuantifiers;
+    int choicesBefore = unevenChoices;
     Piece inner = alternatives(depth + 1);
+
     lookarounds -= looks ? 1 : 0;
     if (!in.accept(")")) {
       throw invalid("parentheses () not balanced");
     }
     needsBacktracking |= looks;
+    boolean repeated = Stream.of("*", "+", "{").anyMatch(in::at);
+    splitsUnpredictably |=
+        (lazyQuantifiers > lazyBefore
+                && (repeated || in.at("?") || greedyQuantifiers > greedyBefore))
+            || (unevenChoices > choicesBefore && repeated);
     return looks
-        ? inner.between(opening, ")", 1, Preference.NONE)
-        : quantified(inner.between(captures ? "(" : "(?:", ")", 1, inner.preference()), true);
+        ? Piece.constraint("", inner.grouped(opening).backtracking())
+        : quantified(inner.grouped(captures ? "(" : "(?:"), true);
   }
 
   private Piece quantified(Piece atom, boolean compound) {
@@ -210,31 +197,35 @@ final class RegexSyntax {
     if (most > MAX_COUNT || most < least) {
       throw invalid("invalid repetition count(s)");
     }
-    splitsUnevenly |=
-        compound
-            && (atom.preference() != Preference.NONE || atom.size() == 0)
-            && !quantifier.group().equals("?");
+    if (least > 1 && atom.mayBeEmpty()) {
+      throw SqlException.unsupported("a count on a group that can match nothing");
+    }
+    boolean repeats = compound && !quantifier.group().equals("?");
+    splitsUnpredictably |= repeats && atom.mayBeEmpty();
+    splitsUnevenly |= repeats && atom.preference() != Preference.NONE;
     if (quantifier.group(2) != null && quantifier.group(3) == null) {
-      return atom.between("", quantifier.group(1), most, atom.preference());
+      return atom.repeated(quantifier.group(1), most, atom.preference(), most == 0);
     }
     Preference preference = quantifier.group(5) == null ? Preference.LONGEST : Preference.SHORTEST;
-    quantifiers.add(preference);
+    greedyQuantifiers += preference == Preference.LONGEST ? 1 : 0;
+    splitsUnpredictably |=
+        repeats && preference == Preference.SHORTEST && atom.preference() != Preference.NONE;
+    lazyQuantifiers += preference == Preference.SHORTEST ? 1 : 0;
     branches |= compound;
-    return atom.between(
-        "",
+    return atom.repeated(
         quantifier.group(1) + ((preference == Preference.SHORTEST) != mirrored ? "?" : ""),
-        Math.max(1, most),
-        preference);
+        most,
+        preference,
+        least == 0 || quantifier.group(1).matches("[*?]"));
   }
 
   private Piece constraint(String written) {
     boolean lines = options.anchorsAtLines();
     return switch (written) {
-      case "^" ->
-          lines ? new Piece("(?m:^)", "(?<![^\\n])", 0, Preference.NONE) : constraint("\\A");
-      case "$" -> lines ? new Piece("(?m:$)", "(?![^\\n])", 0, Preference.NONE) : constraint("\\Z");
-      case "\\A" -> new Piece("\\A", "\\A", 0, Preference.NONE);
-      case "\\Z" -> new Piece("\\z", "\\z", 0, Preference.NONE);
+      case "^" -> lines ? Piece.constraint("(?m:^)", "(?<![^\\n])") : constraint("\\A");
+      case "$" -> lines ? Piece.constraint("(?m:$)", "(?![^\\n])") : constraint("\\Z");
+      case "\\A" -> Piece.constraint("\\A", "\\A");
+      case "\\Z" -> Piece.constraint("\\z", "\\z");
       case "\\y" -> wordEdge("\\b", "(?:(?<!W)(?=W)|(?<=W)(?!W))");
       case "\\Y" -> wordEdge("\\B", "(?:(?<!W)(?!W)|(?<=W)(?=W))");
       default -> {
@@ -246,7 +237,6 @@ final class RegexSyntax {
 
   private Piece wordEdge(String linear, String backtracking) {
     hasWordEdges = true;
-    return new Piece(
-        linear, backtracking.replace("W", "[" + Characters.WORD + "]"), 0, Preference.NONE);
+    return Piece.constraint(linear, backtracking.replace("W", "[" + Characters.WORD + "]"));
   }
 }

@@ -10,7 +10,6 @@ import dev.lanternfish.expr.value.Intervals;
 import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
 
 /** Finds the accumulator for an aggregate function. */
@@ -28,10 +27,10 @@ public final class Accumulators {
       case "sum", "avg" -> sum(input, result, function.equals("avg"));
       case "min", "bool_and", "every" -> extreme(input, -1);
       case "max", "bool_or" -> extreme(input, 1);
-      case "any_value" -> reducing((first, _) -> first);
-      case "bit_and" -> reducing((a, b) -> (Long) a & (Long) b);
-      case "bit_or" -> reducing((a, b) -> (Long) a | (Long) b);
-      case "bit_xor" -> reducing((a, b) -> (Long) a ^ (Long) b);
+      case "any_value" -> new Reduction((first, _) -> first);
+      case "bit_and" -> new Reduction((a, b) -> (Long) a & (Long) b);
+      case "bit_or" -> new Reduction((a, b) -> (Long) a | (Long) b);
+      case "bit_xor" -> new Reduction((a, b) -> (Long) a ^ (Long) b);
       case "array_agg" -> new Folds(_ -> new ArrayFold());
       case "string_agg",
           "json_agg",
@@ -68,7 +67,7 @@ public final class Accumulators {
       case INTERVAL ->
           average
               ? new Folds(_ -> new IntervalAverage())
-              : reducing((a, b) -> Intervals.add((Interval) a, (Interval) b));
+              : new Reduction((a, b) -> Intervals.add((Interval) a, (Interval) b));
       default -> new ExactSum(result, average);
     };
   }
@@ -79,10 +78,6 @@ public final class Accumulators {
     }
     Comparator<Object> order =
         sign > 0 ? Ordering.ofValues(type) : Ordering.ofValues(type).reversed();
-    return reducing((kept, next) -> order.compare(kept, next) > 0 ? kept : next);
-  }
-
-  private static Accumulator reducing(BinaryOperator<Object> combine) {
-    return new Reduction(combine);
+    return new Reduction((kept, next) -> order.compare(kept, next) > 0 ? kept : next);
   }
 }

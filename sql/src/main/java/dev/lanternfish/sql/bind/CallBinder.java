@@ -26,8 +26,6 @@ final class CallBinder {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
   private static final Map<String, String> SYNONYMS =
       Map.of(
-          "current_timestamp",
-          "now",
           "row_to_json",
           "to_json",
           "user",

@@ -88,6 +88,8 @@ final class CommonTable {
   private Output copy() {
     Optional<Output> unrolled = recursive ? Recursion.bind(item, scope) : Optional.empty();
     return unrolled.orElseGet(
-        () -> QueryBinder.typed(item.query(), scope).renamed(item.name(), item.columnNames()));
+        () ->
+            QueryBinder.typed(item.query(), scope.inner(Source.NONE, Clause.FROM))
+                .renamed(item.name(), item.columnNames()));
   }
 }

@@ -85,10 +85,7 @@ final class ExpressionBinder {
 
   /** An operand that may be turned into text. */
   Term printable(Expression expression) {
-    Term term = bind(expression);
-    return term.type().kind() == Kind.ARRAY
-        ? term
-        : new CastBinder(scope).printed(expression, term);
+    return new CastBinder(scope).printed(expression, bind(expression));
   }
 
   private List<Term> conditions(List<Expression> operands, String construct) {

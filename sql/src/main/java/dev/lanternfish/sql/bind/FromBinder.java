@@ -41,7 +41,10 @@ final class FromBinder {
       case FromItem.RecordTable records -> new FunctionTableBinder(lateral).bind(records);
       case FromItem.Derived derived -> {
         Output output =
-            QueryBinder.typed(derived.query(), derived.lateral() ? lateral : outer).computed();
+            QueryBinder.typed(
+                    derived.query(),
+                    derived.lateral() ? lateral : outer.inner(Source.NONE, Clause.FROM))
+                .computed();
         yield derived.alias() == null
             ? new Source(output.rel(), output.fields(), List.of())
             : Source.of(output, new QualifiedName(null, derived.alias().name()), derived.alias());

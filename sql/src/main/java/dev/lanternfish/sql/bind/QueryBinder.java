@@ -54,7 +54,8 @@ final class QueryBinder {
 
   private static Output values(QueryBody.ValuesList values, Scope outer) {
     Scope scope = outer.inner(Source.NONE, Clause.VALUES);
-    List<List<Term>> rows = values.rows().stream().map(scope::bindAll).toList();
+    List<List<Term>> rows =
+        values.rows().stream().map(row -> row.stream().map(scope::bindResult).toList()).toList();
     List<Variable> variables = new ArrayList<>();
     for (int column = 0; column < width(values); column++) {
       int index = column;

@@ -39,11 +39,6 @@ record Scope(
     return new Scope(other, outer, source, level, clause);
   }
 
-  /** Whether this query stands in another one's expression. */
-  boolean isInExpression() {
-    return outer != null && outer.outer != null;
-  }
-
   /** How often the columns that are visible here have been read so far. */
   int columnReads() {
     return level.localReferences() + (outer == null ? 0 : outer.columnReads());
@@ -59,6 +54,14 @@ record Scope(
 
   Term bind(Expression expression) {
     return new ExpressionBinder(this).bind(expression);
+  }
+
+  /**
+   * A query's column. A regclass becomes its name, unless the query is an operand of an expression.
+   */
+  Term bindResult(Expression expression) {
+    boolean inExpression = outer != null && outer.outer != null && outer.clause != Clause.FROM;
+    return inExpression ? bind(expression) : new ExpressionBinder(this).printable(expression);
   }
 
   List<Term> bindAll(List<Expression> expressions) {

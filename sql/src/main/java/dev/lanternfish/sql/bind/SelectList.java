@@ -138,11 +138,7 @@ final class SelectList {
   private Term term(int index, Scope place) {
     Term term = terms.get(index);
     if (term == null) {
-      Expression expression = requireNonNull(written.get(index));
-      term = place.bind(expression);
-      if (!place.isInExpression()) {
-        term = new CastBinder(place).printed(expression, term);
-      }
+      term = place.bindResult(requireNonNull(written.get(index)));
       terms.set(index, term);
     }
     return term;
