@@ -102,3 +102,5 @@ SELECT 1 FROM orders TABLESAMPLE BERNOULLI (101)
 SELECT count(r) FROM (SELECT CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN status END AS r FROM orders) t
 SELECT jsonb_path_query_array(profile, '$.tags[*] ? (@ != "u")'), jsonb_path_query_first(profile, '$.*.city'), profile @? '$ ? (@.seats >= 2 && !(@.plan == "pro") || exists(@.none))' FROM users
 SELECT sum(random()) = sum(random()), min(random()) <= max(random()) FROM orders
+SELECT count(DISTINCT r) > 10 FROM (SELECT (SELECT id FROM orders WHERE amount >= length(users.country) ORDER BY random() LIMIT 1) AS r FROM users) t
+SELECT x, (SELECT min(x::text || id) FROM users WHERE id > extract(day FROM x)) FROM (VALUES (interval '1 day'), ('24 hours')) t (x)

@@ -134,6 +134,20 @@ final class Domain {
             ? superset(join.right(), needed, false)
             : rel;
       }
+      case Rel.Window window
+          when window.orderBy().isEmpty()
+              && window.calls().size() == 1
+              && window.calls().getFirst().function().equals("row_number") -> {
+        // More rows in a partition only add numbers to it.
+        Set<Variable> keys = Terms.variables(window.partitionBy());
+        Set<Variable> below = Sets.difference(needed, Set.of(window.calls().getFirst().variable()));
+        if (below.size() == needed.size()) {
+          return superset(window.input(), needed, exact);
+        }
+        return keys.containsAll(Sets.intersection(below, Rels.variables(window)))
+            ? Rels.withInput(window, superset(window.input(), keys, exact))
+            : rel;
+      }
       default -> {
         return rel;
       }

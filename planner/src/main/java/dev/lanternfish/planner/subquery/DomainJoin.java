@@ -2,6 +2,9 @@ package dev.lanternfish.planner.subquery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -22,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +43,7 @@ public final class DomainJoin {
   public static Rel apply(Rel.Join lateral) {
     Rel left =
         Ties.isRepeatable(Domain.source(lateral)) ? lateral.left() : Ties.broken(lateral.left());
-    Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
+    Rel.Join join = withRowsToldApart(Rels.rejoin(lateral, left, lateral.right()));
     DomainJoin rule = new DomainJoin(new Domain(join));
     if (join.kind() == JoinKind.LEFT
         && join.condition().equals(Logic.TRUE)
@@ -54,6 +58,44 @@ public final class DomainJoin {
           groups.counts());
     }
     return joinBack(join, rule.bind(join.right()));
+  }
+
+  /**
+   * Outer rows with equal values share one run of the right side. This adds values that differ
+   * where they must not: where each needs its own {@code random()}, or one is 1.0 and another 1.00.
+   */
+  private static Rel.Join withRowsToldApart(Rel.Join join) {
+    List<Term> outer =
+        List.copyOf(Sets.intersection(Rels.free(join.right()), Rels.variables(join.left())));
+    List<Assignment> spellings =
+        outer.stream()
+            .filter(
+                value ->
+                    value.type().precision() == SqlType.UNBOUNDED
+                        && Set.of(Kind.NUMERIC, Kind.INTERVAL, Kind.JSONB)
+                            .contains(value.type().kind()))
+            .map(
+                value ->
+                    Assignment.of(
+                        "spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
+            .toList();
+    Rel left = Rels.compute(join.left(), spellings);
+    List<Term> added = new ArrayList<>(spellings.stream().map(Assignment::variable).toList());
+    if (Rels.anyTerm(join.right(), Terms::callsVolatileFunction)) {
+      Variable number = new Variable("draw", SqlType.BIGINT);
+      left =
+          new Rel.Window(
+              left,
+              Stream.concat(outer.stream(), added.stream()).toList(),
+              List.of(),
+              List.of(
+                  new Rel.WindowValue(number, "row_number", List.of(), null, Rel.Frame.DEFAULT)));
+      added.add(number);
+    }
+    Rel right =
+        Rels.filter(
+            join.right(), added.stream().map(value -> Logic.notDistinct(value, value)).toList());
+    return Rels.rejoin(join, left, right);
   }
 
   private static Rel joinBack(Rel.Join join, Bound right) {
