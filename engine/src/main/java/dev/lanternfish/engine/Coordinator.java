@@ -25,6 +25,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.RestCatalog;
 import dev.lanternfish.tables.RowSample;
@@ -127,11 +128,11 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   @Override
   public Session open(String user, String database, Map<String, String> settings, Client client) {
-    if (!database.equals(Bootstrap.DATABASE)) {
+    if (!database.equals(QualifiedName.DATABASE)) {
       throw new SqlException(
           SqlState.INVALID_CATALOG_NAME,
           "database \"%s\" does not exist: connect to \"%s\""
-              .formatted(database, Bootstrap.DATABASE));
+              .formatted(database, QualifiedName.DATABASE));
     }
     return sessions.open(user, settings, client);
   }

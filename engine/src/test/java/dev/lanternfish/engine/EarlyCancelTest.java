@@ -16,6 +16,7 @@ import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
@@ -73,7 +74,7 @@ class EarlyCancelTest {
     Bootstrap.ensure(catalog, "password");
     session =
         coordinator.open(
-            Bootstrap.ADMINISTRATOR, Bootstrap.DATABASE, Map.of(), new CollectingClient());
+            Bootstrap.ADMINISTRATOR, QualifiedName.DATABASE, Map.of(), new CollectingClient());
     session.query("CREATE TABLE t (id int)");
     session.requestAnswered();
   }

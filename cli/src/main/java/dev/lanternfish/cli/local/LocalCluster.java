@@ -7,6 +7,7 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.server.Secrets;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -150,14 +151,14 @@ public final class LocalCluster {
             "PGPASSWORD",
             saved.adminPassword,
             "PGDATABASE",
-            Bootstrap.DATABASE));
+            QualifiedName.DATABASE));
   }
 
   public String jdbcUrl(int coordinator) throws IOException {
     return "jdbc:postgresql://127.0.0.1:"
         + (saved().shape.port() + coordinator)
         + "/"
-        + Bootstrap.DATABASE;
+        + QualifiedName.DATABASE;
   }
 
   /** Connects as the administrator. */

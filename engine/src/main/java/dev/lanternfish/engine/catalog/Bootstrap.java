@@ -11,7 +11,6 @@ import java.util.UUID;
 /** The entries that a new cluster starts with. */
 public final class Bootstrap {
   public static final String ADMINISTRATOR = "admin";
-  public static final String DATABASE = "lanternfish";
 
   /** The version of the stored form of the engine's entries. */
   private static final int FORMAT = 1;

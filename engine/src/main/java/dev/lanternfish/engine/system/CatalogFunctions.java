@@ -2,13 +2,13 @@ package dev.lanternfish.engine.system;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.session.BackendSignal;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.sql.CatalogFunction;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -38,7 +38,7 @@ public final class CatalogFunctions {
               (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
           define("current_user", NAME, (in, _) -> in.scope.user()),
           define("session_user", NAME, (in, _) -> in.scope.user()),
-          define("current_database", NAME, (_, _) -> Bootstrap.DATABASE),
+          define("current_database", NAME, (_, _) -> QualifiedName.DATABASE),
           define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
           define(
               "current_schemas",

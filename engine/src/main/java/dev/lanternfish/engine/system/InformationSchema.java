@@ -6,13 +6,13 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
 import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -43,14 +43,14 @@ final class InformationSchema {
   private static <T> BuiltInTable<T> aboutRelations(
       String name, Function<Scope, List<T>> items, Function<T, RelationInfo> relation) {
     return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, name, items)
-        .constant(SqlType.NAME, Bootstrap.DATABASE, "table_catalog")
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "table_catalog")
         .name("table_schema", item -> relation.apply(item).schema())
         .name("table_name", item -> relation.apply(item).simpleName());
   }
 
   private static BuiltInTable<SchemaEntry> schemata() {
     return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "schemata", PgRelations::schemas)
-        .constant(SqlType.NAME, Bootstrap.DATABASE, "catalog_name")
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "catalog_name")
         .name("schema_name", SchemaEntry::name)
         .name("schema_owner", schema -> schema.access().owner());
   }
@@ -113,7 +113,7 @@ final class InformationSchema {
             null,
             "character_set_catalog character_set_schema character_set_name collation_catalog"
                 + " collation_schema collation_name domain_catalog domain_schema domain_name")
-        .constant(SqlType.NAME, Bootstrap.DATABASE, "udt_catalog")
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "udt_catalog")
         .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "udt_schema")
         .name("udt_name", attribute -> PgTypes.catalogName(attribute.type()))
         .constant(SqlType.NAME, null, "scope_catalog scope_schema scope_name")
@@ -136,7 +136,7 @@ final class InformationSchema {
         .name("grantor", grant -> grant.relation().access().owner())
         .name(
             "grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
-        .constant(SqlType.NAME, Bootstrap.DATABASE, "table_catalog")
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "table_catalog")
         .name("table_schema", grant -> grant.relation().schema())
         .name("table_name", grant -> grant.relation().simpleName())
         .text("privilege_type", grant -> grant.privilege().name())

@@ -10,6 +10,7 @@ import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -123,7 +124,7 @@ final class PgFunctions {
 
   private static BuiltInTable<Listed> routines() {
     return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "routines", _ -> ALL.get())
-        .constant(SqlType.NAME, Bootstrap.DATABASE, "specific_catalog routine_catalog")
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "specific_catalog routine_catalog")
         .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "specific_schema routine_schema")
         .name("specific_name", listed -> listed.name() + "_" + listed.oid())
         .name("routine_name", Listed::name)

@@ -7,6 +7,7 @@ import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,7 @@ final class PgServerTables {
   }
 
   private static BuiltInTable<String> database() {
-    return single("pg_database", Oids.DATABASE, "datname", Bootstrap.DATABASE)
+    return single("pg_database", Oids.DATABASE, "datname", QualifiedName.DATABASE)
         .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "datdba")
         .constant(SqlType.INTEGER, UTF8, "encoding")
         .constant(SqlType.TEXT, "c", "datlocprovider")

@@ -148,12 +148,17 @@ final class AccessParser {
 
   private List<String> grantees(boolean grant) {
     tokens.expect(grant ? "to" : "from");
-    List<String> grantees = tokens.list(tokens::name);
+    List<String> grantees = tokens.list(this::grantee);
     tokens.refuse("with", "grant", "option");
     tokens.refuse("with", "admin", "option");
     if (!grant) {
       tokens.acceptAny("cascade", "restrict");
     }
     return grantees;
+  }
+
+  private String grantee() {
+    tokens.refuseAny(Set.of("current_user", "current_role", "session_user"), "the grantee");
+    return tokens.name();
   }
 }

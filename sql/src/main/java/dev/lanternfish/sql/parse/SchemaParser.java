@@ -32,6 +32,7 @@ final class SchemaParser {
   Optional<Statement> statement() {
     if (tokens.accept("create", "schema")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
+      tokens.refuseAny(Set.of("authorization"), "CREATE SCHEMA");
       Statement create = new SchemaStatement.CreateSchema(tokens.name(), ifNotExists);
       tokens.refuseAny(Set.of("authorization"), "CREATE SCHEMA ...");
       return Optional.of(create);

@@ -35,6 +35,9 @@ final class SessionParser {
     if (tokens.accept("discard", "all")) {
       return Optional.of(new SessionStatement.DiscardAll());
     }
+    if (tokens.at("discard")) {
+      throw SqlException.unsupported("DISCARD of anything but ALL");
+    }
     if (tokens.accept("unlisten", "*")) {
       return Optional.of(new SessionStatement.Unlisten());
     }
