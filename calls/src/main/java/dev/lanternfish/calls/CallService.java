@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's model calls. A row's request goes from the {@link Asker} on the row's node to the {@link
  * Owner} of its hash's shard, and the {@link Ledgers} on its coordinator count what it costs. One
- * event loop runs the asker, the owner and the gateway connections, so none of them takes a lock.
+ * event loop runs the asker, the owner and all their connections, so none of them takes a lock.
  */
 public final class CallService implements ModelCalls, AutoCloseable {
   private static final Method<Shelf, Void> ERASE =
@@ -109,7 +109,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
       answers = null;
       owner = null;
     }
-    rpc.receive(Frames.TOPIC, new Inbound());
+    rpc.receive(Frames.TOPIC, new Inbound(), loop);
     cluster.membership().onChange(_ -> onLoop(this::dealsChanged));
   }
 
@@ -182,16 +182,16 @@ public final class CallService implements ModelCalls, AutoCloseable {
     public void onMessage(Link link, ByteBuf message) {
       List<Frame> frames = Frames.read(message);
       if (frames.getFirst() instanceof Frame.ToAsker) {
-        onLoop(() -> asker.receive(link, frames));
+        asker.receive(link, frames);
       } else if (owner instanceof Owner receiver) {
-        onLoop(() -> receiver.receive(link, frames));
+        receiver.receive(link, frames);
       }
     }
 
     @Override
     public void onClosed(Link link) {
       if (owner instanceof Owner receiver) {
-        onLoop(() -> receiver.closed(link));
+        receiver.closed(link);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -31,6 +32,12 @@ public interface Rpc {
 
   /** Takes the topic's messages from all links, whichever end opened them. */
   void receive(Topic topic, Receiver receiver);
+
+  /**
+   * The same for a receiver that lives on a network thread of its own. All the topic's links then
+   * use that thread, which saves waking another for each message.
+   */
+  void receive(Topic topic, Receiver receiver, EventLoop thread);
 
   /** Closes every link to and from a peer, failing the calls that wait on it. */
   void disconnect(Peer peer);

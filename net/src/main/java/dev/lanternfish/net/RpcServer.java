@@ -43,6 +43,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
   private final Security security;
   private final Requests requests;
   private final Map<Topic, Receiver> receivers = new ConcurrentHashMap<>();
+  private final Map<Topic, EventLoop> threads = new ConcurrentHashMap<>();
   private final Map<Route, Connection> outgoing = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Channel listener;
@@ -57,6 +58,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
     this.transport = transport;
     this.requests = new Requests(transport.group());
     receivers.put(Requests.TOPIC, requests);
+    threads.put(Topic.CONTROL, controlThread());
     try {
       security = new Security(config.secret(), mayBePlain);
       InetAddress address = InetAddress.getByName(config.listenHost());
@@ -125,6 +127,12 @@ public final class RpcServer implements Rpc, AutoCloseable {
   }
 
   @Override
+  public void receive(Topic topic, Receiver receiver, EventLoop thread) {
+    threads.put(topic, thread);
+    receive(topic, receiver);
+  }
+
+  @Override
   public void disconnect(Peer peer) {
     for (Connection connection : connections) {
       if (connection.peer().equals(peer)) {
@@ -142,6 +150,10 @@ public final class RpcServer implements Rpc, AutoCloseable {
     control.close();
   }
 
+  EventLoop threadFor(Topic topic, EventLoop otherwise) {
+    return threads.getOrDefault(topic, otherwise);
+  }
+
   Connection newConnection(Peer peer, Topic topic, EventLoop thread) {
     var connection = new Connection(peer, topic, thread, new Dispatch(topic));
     connections.add(connection);
@@ -149,7 +161,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
   }
 
   private Connection connect(Peer to, Topic topic) {
-    EventLoop thread = topic.equals(Topic.CONTROL) ? controlThread() : transport.group().next();
+    EventLoop thread = threadFor(topic, transport.group().next());
     Connection connection = newConnection(to, topic, thread);
     // Looking up a host name blocks, and so does loading the handshake's classes.
     Thread.startVirtualThread(() -> dial(connection, thread));

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
@@ -56,10 +57,33 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     byte[] proof = security.proof(channel, Side.SERVER, nonce, response.hello());
+    moveTo(
+        server.threadFor(hello.topic(), channel.eventLoop()),
+        channel,
+        () -> accept(context, hello, proof));
+  }
+
+  private void accept(ChannelHandlerContext context, Hello hello, byte[] proof) {
+    Channel channel = context.channel();
     channel.writeAndFlush(Handshake.frame(channel, new Verdict(Outcome.ACCEPTED, proof)));
     Connection connection = server.newConnection(hello.from(), hello.topic(), channel.eventLoop());
     connection.attach(channel);
     connection.open(context);
+  }
+
+  /** Only while the client waits for our next word, so that no message meets the move. */
+  private static void moveTo(EventLoop thread, Channel channel, Runnable next) {
+    if (channel.eventLoop() == thread) {
+      next.run();
+      return;
+    }
+    ChannelFutureListener onceMoved =
+        moved -> {
+          if (moved.isSuccess()) {
+            next.run();
+          }
+        };
+    channel.deregister().addListener(_ -> thread.register(channel).addListener(onceMoved));
   }
 
   @Override
@@ -98,19 +122,11 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
       }
       Handshake.expectFrames(channel, NAME);
       channel.pipeline().remove(this);
-      if ((flags & Handshake.CONTROL_FLAG) == 0) {
-        challenge(channel);
-      } else {
-        // The client says nothing of its own until challenged, so no message meets the move.
-        channel
-            .deregister()
-            .addListener(
-                _ -> server.controlThread().register(channel).addListener(_ -> challenge(channel)));
-      }
-    }
-
-    private void challenge(Channel channel) {
-      channel.writeAndFlush(Handshake.frame(channel, new Challenge(nonce)));
+      boolean control = (flags & Handshake.CONTROL_FLAG) != 0;
+      moveTo(
+          control ? server.controlThread() : channel.eventLoop(),
+          channel,
+          () -> channel.writeAndFlush(Handshake.frame(channel, new Challenge(nonce))));
     }
   }
 }

@@ -81,7 +81,8 @@ public final class Transport implements AutoCloseable {
     return bound.channel();
   }
 
-  static String reason(Throwable failure) {
+  /** The root cause, in words. */
+  public static String reason(Throwable failure) {
     Throwable root = Throwables.getRootCause(failure);
     return root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage();
   }

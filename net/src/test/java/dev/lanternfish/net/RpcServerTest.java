@@ -9,6 +9,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -201,6 +203,44 @@ class RpcServerTest {
     writable.join();
     assertThat(data.isWritable()).isTrue();
     assertThat(data.closed()).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReceiverWithItsOwnThreadHearsEverythingThereAtBothEnds(boolean tls) {
+    RpcServer asker = node("asker", "secret", tls);
+    RpcServer server = node("server", "secret", tls);
+    EventLoop askersThread = transport().group().next();
+    EventLoop serversThread = transport().group().next();
+    var echoes = new AtomicInteger();
+    var closedThere = new CompletableFuture<Boolean>();
+    asker.receive(
+        NUMBERS, (_, _) -> echoes.addAndGet(askersThread.inEventLoop() ? 1 : 0), askersThread);
+    server.receive(
+        NUMBERS,
+        new Rpc.Receiver() {
+          @Override
+          public void onMessage(Link link, ByteBuf message) {
+            if (serversThread.inEventLoop()) {
+              link.send(message.retain());
+            }
+          }
+
+          @Override
+          public void onClosed(Link link) {
+            closedThere.complete(serversThread.inEventLoop());
+          }
+        },
+        serversThread);
+
+    Link link = asker.link(server.self(), NUMBERS);
+    for (int i = 0; i < 100; i++) {
+      link.send(link.allocator().buffer().writeZero(i * 1000));
+    }
+    await().forever().until(() -> echoes.get() == 100);
+    link.close();
+
+    assertThat(closedThere.join()).isTrue();
   }
 
   private Transport transport() {

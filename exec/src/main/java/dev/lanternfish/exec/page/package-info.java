@@ -1,2 +1,2 @@
-/** Pages as bytes, on the network and on disk, and ways to reshape them. */
+/** Pages as bytes, on the network and on disk, and the order of their rows. */
 package dev.lanternfish.exec.page;

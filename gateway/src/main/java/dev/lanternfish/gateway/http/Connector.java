@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.http;
 
-import com.google.common.base.Throwables;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.net.Transport;
 import io.netty.bootstrap.Bootstrap;
@@ -187,11 +186,6 @@ final class Connector {
     if (first != null) {
       first.close();
     }
-  }
-
-  static String describe(Throwable failure) {
-    Throwable root = Throwables.getRootCause(failure);
-    return root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage();
   }
 
   /** Keeps a failed handshake out of the log, since the future of {@link #connect} reports it. */

@@ -170,7 +170,7 @@ public final class GatewayClient implements AutoCloseable {
       boolean untrusted =
           Throwables.getCausalChain(result.cause()).stream()
               .anyMatch(CertificateException.class::isInstance);
-      String cause = Connector.describe(result.cause());
+      String cause = Transport.reason(result.cause());
       connectFailure =
           new Trouble(untrusted ? "its certificate is not trusted: " + cause : cause, untrusted);
       failedAt = System.nanoTime();

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import dev.lanternfish.net.Transport;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -131,7 +132,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeCause = Connector.describe(cause);
+    closeCause = Transport.reason(cause);
     close();
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import dev.lanternfish.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -306,7 +307,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      closeCause = Connector.describe(cause);
+      closeCause = Transport.reason(cause);
       close();
     }
 
