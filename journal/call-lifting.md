@@ -44,7 +44,7 @@ The first 60 stated call counts all held on their first run. The generated queri
 |---|---|
 | 2 of the first 300 seeds | An internal error. A subquery in a LEFT JOIN's condition got a guard that used the right side. |
 | asyncpg's type look-up | A condition that raises an error was pushed below a join, and fired for rows that the join would have dropped. |
-| reading promise by promise | `answer IN (SELECT ...)` and joins on an answer were hashed before a LIMIT could stop them. With a small other side they are now model predicates. |
+| reading promise by promise | `answer IN (SELECT ...)` and joins on an answer were hashed before a LIMIT could stop them. See [stopping early](stopping-early.md). |
 | the same | A sample in a join condition or on the left of IN was drawn for each pair of rows. |
 | seed 25, once the generator was stronger | `cheap OR answer IN (SELECT ...)` asked about every row: making the answer a join key lost its guard. |
 | the seeds that still made more calls than PostgreSQL | Answers aggregated below a selective join were asked for groups that the join then dropped. `SkipUnjoinedGroups` now handles joins on the grouping keys. |
@@ -62,9 +62,10 @@ has more joins, fewer filters and arguments that are never NULL.
 
 With it, 3,000 seeds gave no wrong row and 6 queries that made more calls than PostgreSQL. All 6 have answers
 under an aggregate, window or set operation, with a join or LIMIT above. From reading them, PostgreSQL never runs or
-never finishes that input, because the other side is empty or its rows happen to be in order. After
-`SkipUnjoinedGroups`, seeds 1 to 1,500 were run again, and 583 and 1439 still differ. They are left failing
-rather than explained away in the test. They are outside the 150 seeds that run by default.
+never finishes that input, because the other side is empty or its rows happen to be in order. Such
+aggregates now wait for a partner to exist, which fixed seeds 1439, 2294 and 2419. Seed 583 still makes 24 calls
+against 22, and 4 of 2,000 fresh seeds are over too. They are left failing rather than explained away in the
+test. They are outside the 150 seeds that run by default.
 
 The test's tables are tiny, so it mostly sees broadcast joins. It was run once, on 800 seeds of the first
 generator, with the thresholds for broadcast, coordinator scans and top-k set to 0. Nothing failed.

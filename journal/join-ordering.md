@@ -33,6 +33,10 @@ The same statistics feed EXPLAIN. For `status = 'open'` on 120,000 sample ticket
 
 The first rows were a wrong guess: open tickets are the recent ones, within a file as well as within the table.
 
+Even the last way gave 1,214 rows when the same tickets lay in other files, and none knows that the 4,500 rows hold
+3,620 texts. So EXPLAIN's figures now come from running the filter and the arguments on a sample of whole rows, which
+is exact at this size. That takes 30 to 900 ms, too long to do for every statement, so planning keeps the statistics.
+
 ## What is left
 There are no run-time filters, and a HAVING is guessed to keep a third. So query 18 hashes all 60 million
 lineitem rows to meet 624 orders, and query 21 hashes lineitem twice.

@@ -1,0 +1,60 @@
+# A LIMIT paces its driver, and a gate stops a group
+
+## The problem
+A LIMIT stopped only the calls just below it. With a join, an `EXISTS` or a set-returning function in between, every
+row was asked about: 13,500 calls for 10 open tickets with an angry note, where about 45 do.
+
+## Getting the LIMIT's need to the calls
+| option | why it lost |
+|---|---|
+| Compare the answer with an array of the other side, or with each pair, so that it is a plain predicate | This was the first design. Each waiting row carries the array, so it was capped at 1,000 rows. It remains where no LIMIT can pace, as under a union or a fetch size. |
+| Credits sent between tasks | A protocol, for calls that one task can ask as fast as the LIMIT's slack allows. Not built. |
+| A counter after the join that the call operator reads | A row that has left the calls and not reached the counter is in neither count. Not built. |
+
+The chosen way uses what a driver already knows. After a turn in which no page moved, every row put out has had its
+effect. The driver then walks its operators from the last to the first, and each says how many more rows it needs. Joins
+and filters pass the figure on unchanged, so they needed no code. A join that has spilled asks for everything, and
+a sort just above it restores the order only in that case.
+
+## Stopping at a group's first match
+Collecting each outer row's inner rows in an array would have made `EXISTS` an ordinary predicate, and several of them
+would then stack under one LIMIT. But one team's 10 million tickets fit no array, and that is where stopping saves most.
+So the pairs are sorted into groups and stream through a gate. The price is that a LIMIT paces only the last of several
+such subqueries.
+
+One row at a time would need 100,000 round trips for a group of 100,000 in which nothing passes. Waves of half the
+failures so far need about 28, and, unlike a sliding window, ask about the same rows on a second run. After 256 failures
+the window does slide, so that one slow answer holds nothing up. At a quota of 14,000 a second and 300 ms a call:
+
+| query | calls | time |
+|---|---|---|
+| 5 groups in which nothing passes | 84,998 | 10.3 s |
+| the same texts without a gate | 84,998 | 7.4 s |
+| `EXISTS` over 120,000 groups of 3 | 293,044 | 23.3 s |
+| the same texts without a gate | 360,000 | 27.2 s |
+
+## What trying analysts' queries found
+32 queries were written after pacing and the gate, and not tuned to them. They ran on 120,000 sample tickets with three
+notes each; the fake `ai_filter` keeps a fifth. These were the worst, and each got a rule.
+
+| query | calls before | after |
+|---|---|---|
+| the latest 3 angry tickets in each category | 3,620 | 68 |
+| `min(created_at)` of the tickets about an outage | 3,620 | 9 |
+| each gold customer's latest angry ticket | 9,032 | 4,053 |
+| `EXISTS` in a CTE that a selective join then reads | 10,974 | 1,124 |
+| `(SELECT count(*) ...) > 0` with `LIMIT 10` | 13,500 | 45 |
+| `GROUP BY customer ORDER BY customer LIMIT 10` over a model predicate | 3,620 | 166 |
+| `EXCEPT` a query with a model predicate | 30,000 | 36 |
+| a left join to aggregated answers, with `LIMIT 20` | 3,620 | 4 |
+
+Four of them still ask about far more than they need: `LEFT JOIN ... IS NULL`, two subqueries under one LIMIT, a window
+over a model predicate, and `HAVING count(*) >= 5` over one, where groups of under five rows could be skipped.
+
+## What went wrong
+- Pacing an aggregate made `GROUP BY date_trunc('month', ...) LIMIT 100` take over 40 s, against 7.4 s, and saved no call.
+  The 12 groups had been guessed at one for each row. Now only keys that statistics describe count.
+- A paced `HAVING` that no group passes took 29.8 s with a read-ahead of a quarter, and takes 21.0 s with a half. Unpaced
+  it would take about 7 s. That is the price of 4,055 calls and not 84,998 when groups do pass.
+- A predicate above temperature 0 inside `EXISTS` asked about its whole table, since a sample must be drawn before a join
+  can repeat its row. A semi-join now comes first.
