@@ -34,7 +34,7 @@ the window does slide, so that one slow answer holds nothing up. At a quota of 1
 | the same texts without a gate | 360,000 | 27.2 s |
 
 ## What trying analysts' queries found
-32 queries were written after pacing and the gate, and not tuned to them. They ran on 120,000 sample tickets with three
+32 queries were written after pacing and the gate, most of them in shapes that neither was made for. They ran on 120,000 sample tickets with three
 notes each; the fake `ai_filter` keeps a fifth. These were the worst, and each got a rule.
 
 | query | calls before | after |
