@@ -20,6 +20,10 @@ code judges a local cluster, which it breaks itself, and one on other machines.
   the tags and the window across the reset.
 - **Sessions stay open** after a cancel. Closing them is a cancel too, and would hide one that failed.
 - **All writes go to one ledger** of two tables, so every read checks every write, jobs included.
+- **A LIMIT inside an INSERT,** over a join, under an `ORDER BY` with ties, or with `EXISTS`. A query that has returned rows
+  is not replayed, and a write is.
+- **A cleared cache is judged by a lower bound.** Rows asked about before and after `CLEAR MODEL CACHE` must have been
+  answered twice. Retries only add to that count, so the rule cannot fire by chance.
 - **Errors are allowed during faults, and not afterwards.** A cluster that failed everything would otherwise pass.
 
 ## What it found
@@ -60,7 +64,12 @@ when the kernel hangs up on an orphaned process group. Started with `setsid`, th
 
 - It counts a statement's requests and times the last, but does not see each one. So it checks neither even spacing nor
   that open requests are aborted within 2 s.
-- It sets only a per-second quota. Per-minute and token limits under faults are left to the simulation.
+- It sets only a per-second quota. A per-minute limit idles for 69 s after every node has crashed, which would starve the
+  other clients.
+- It does not bound the answers that are paid for again. The documented bound is a second's worth, and on a slow machine
+  no client can tell that an answer has reached the store.
+- It counts the calls of an INSERT under a LIMIT only after the faults. The gateway answers a frozen worker's open
+  requests, and cannot tell their retries from new calls: `LIMIT 4000` on 4 workers got 4,087 answers to 4,000 inputs.
 - A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
 - The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
   record.

@@ -57,7 +57,20 @@ sealed interface Event {
   /** A LIMIT query and the rows that it returned. */
   record Query(
       Prompt prompt, Shape shape, Ids ids, int limit, boolean hedging, Reply reply, List<Row> rows)
-      implements Event {}
+      implements Event {
+    boolean accepts(long id) {
+      return shape != Shape.PREDICATE || id % Prompt.ACCEPT_EVERY == 0;
+    }
+  }
+
+  /** An INSERT of a LIMIT query, whose rows are those that a read found after the reply. */
+  record Pick(Picker.Kind kind, Query query) implements Event {}
+
+  /** A statement ran with this {@code max_model_calls}, and no other statement uses its tag. */
+  record Budget(String tag, int calls) implements Event {}
+
+  /** A query got answers for this many rows both before and after their cache was cleared. */
+  record AskedAgain(String tag, long rows) implements Event {}
 
   /** An INSERT, transaction or job that adds the answers for some ids to the ledger. */
   record Write(Prompt prompt, Ids ids, Fate fate, double began, double ended) implements Event {}

@@ -131,6 +131,10 @@ public final class FaultCheck {
       new Writer(client).write(kind);
       new Writer(client).read();
     }
+    for (Picker.Kind kind : Picker.Kind.values()) {
+      new Picker(client, limits.quota()).pick(kind);
+    }
+    new Spender(client, limits.quota()).overspend();
   }
 
   private boolean isIdle() throws InterruptedException {

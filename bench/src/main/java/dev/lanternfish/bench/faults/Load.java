@@ -38,6 +38,9 @@ final class Load implements AutoCloseable {
             new JobRunner(client, gateway).run(client.oneOf(JobRunner.Kind.values()), jobRows));
     repeat(
         Duration.ofSeconds(17), client -> new Administrator(client, gateway, quota).lowerQuota());
+    repeat(brief, client -> new Picker(client, quota).pick(client.oneOf(Picker.Kind.values())));
+    repeat(Duration.ofSeconds(1), client -> new Spender(client, quota).overspend());
+    repeat(brief, client -> new CacheClearer(client).clear());
   }
 
   private void repeat(Duration pause, Step step) {

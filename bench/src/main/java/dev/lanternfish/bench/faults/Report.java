@@ -4,9 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.lanternfish.bench.faults.Event.AskedAgain;
+import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Halt;
+import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Write;
@@ -63,6 +66,7 @@ public final class Report {
         """
         %,d requests, at most %,d of %,d in a second
         %,d LIMIT queries, %,d reads, %,d ends of statements, %,d stored answers
+        %,d inserts under a LIMIT, %,d budgets, %,d queries after a cleared cache
         writes %s
         """
             .formatted(
@@ -73,6 +77,9 @@ public final class Report {
                 history.all(Read.class).size(),
                 history.all(End.class).size() + history.all(Halt.class).size(),
                 history.ledger().values().stream().mapToLong(List::size).sum(),
+                history.all(Pick.class).size(),
+                history.all(Budget.class).size(),
+                history.all(AskedAgain.class).size(),
                 history.all(Write.class).stream()
                     .collect(groupingBy(Write::fate, TreeMap::new, counting()))));
     violations.stream().collect(groupingBy(Violation::promise)).values().stream()

@@ -1,12 +1,16 @@
 package dev.lanternfish.bench.faults;
 
 import static dev.lanternfish.bench.faults.Violation.Promise.ANSWERS;
+import static dev.lanternfish.bench.faults.Violation.Promise.BUDGET;
 import static dev.lanternfish.bench.faults.Violation.Promise.CANCEL;
+import static dev.lanternfish.bench.faults.Violation.Promise.CLEARED_CACHE;
 import static dev.lanternfish.bench.faults.Violation.Promise.LIMIT;
 import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
 import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
 
+import dev.lanternfish.bench.faults.Event.AskedAgain;
+import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Fate;
@@ -14,6 +18,7 @@ import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Increment;
 import dev.lanternfish.bench.faults.Event.Note;
+import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Reply;
@@ -24,6 +29,7 @@ import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.fakemodel.Stats;
 import dev.lanternfish.fakemodel.Traffic;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +57,9 @@ final class Rules {
     for (Event event : history.events()) {
       switch (event) {
         case Query query -> rules.checkQuery(query);
+        case Pick pick -> rules.checkPick(pick);
+        case Budget budget -> rules.checkBudget(budget);
+        case AskedAgain asked -> rules.checkBoughtAgain(asked);
         case Write write -> {
           rules.checkStoredRows(write);
           rules.checkVisibility(write, reads);
@@ -87,25 +96,53 @@ final class Rules {
 
   private void checkQuery(Query query) {
     Prompt prompt = query.prompt();
-    boolean predicate = query.shape() == Shape.PREDICATE;
-    checkRows(prompt, query.ids(), query.rows(), ANSWERS);
-    int step = predicate ? Prompt.ACCEPT_EVERY : 1;
-    if (query.rows().stream().anyMatch(row -> row.id() % step != 0)) {
-      report(ANSWERS, "%s returned a row that its predicate rejects", prompt.tag());
-    }
-    long qualifying =
-        LongStream.range(query.ids().first(), query.ids().first() + query.ids().count())
-            .filter(id -> id % step == 0)
-            .limit(query.limit())
-            .count();
-    int rows = query.rows().size();
-    if (rows > qualifying || (rows < qualifying && query.reply().succeeded())) {
-      report(LIMIT, "%s returned %d rows instead of %d", prompt.tag(), rows, qualifying);
-    }
+    checkResult(query, query.reply().succeeded());
     // A batch that holds a failing row is sent again in parts, which the gateway cannot tell apart.
     if (!prompt.poisoned() && !prompt.tag().startsWith(Analyst.SHARED)) {
       checkCalls(query);
     }
+  }
+
+  private void checkPick(Pick pick) {
+    Query query = pick.query();
+    List<Row> rows = query.rows();
+    checkResult(query, query.reply().succeeded() || !rows.isEmpty());
+    if (query.reply().fate() == Fate.REFUSED && !rows.isEmpty()) {
+      report(WRITES, "%s left %d rows: %s", query.prompt().tag(), rows.size(), query.reply());
+    }
+    if (pick.kind() == Picker.Kind.ORDERED_JOIN
+        && !Arrays.equals(
+            sortKeys(rows.stream().mapToLong(Row::id)),
+            sortKeys(qualifying(query).limit(rows.size())))) {
+      report(LIMIT, "%s skipped a row that sorts before one that it took", query.prompt().tag());
+    }
+    // The gateway answers a frozen worker's open requests, and cannot tell their retries from
+    // calls.
+    if (pick.kind() != Picker.Kind.EXISTS && query.reply().began() >= history.calmFrom()) {
+      checkCalls(query);
+    }
+  }
+
+  private static long[] sortKeys(LongStream ids) {
+    return ids.map(id -> id / Picker.TIED).sorted().toArray();
+  }
+
+  private void checkResult(Query query, boolean complete) {
+    Prompt prompt = query.prompt();
+    checkRows(prompt, query.ids(), query.rows(), ANSWERS);
+    if (query.rows().stream().anyMatch(row -> !query.accepts(row.id()))) {
+      report(ANSWERS, "%s returned a row that its predicate rejects", prompt.tag());
+    }
+    long due = qualifying(query).limit(query.limit()).count();
+    int rows = query.rows().size();
+    if (rows > due || (rows < due && complete)) {
+      report(LIMIT, "%s returned %d rows instead of %d", prompt.tag(), rows, due);
+    }
+  }
+
+  private static LongStream qualifying(Query query) {
+    return LongStream.range(query.ids().first(), query.ids().first() + query.ids().count())
+        .filter(query::accepts);
   }
 
   private void checkCalls(Query query) {
@@ -128,6 +165,20 @@ final class Rules {
           query.limit(),
           slack,
           query.reply());
+    }
+  }
+
+  private void checkBudget(Budget budget) {
+    long requests = history.gateway().tag(budget.tag()).arrivals;
+    if (requests > budget.calls()) {
+      report(BUDGET, "%d requests arrived for %s", requests, budget);
+    }
+  }
+
+  private void checkBoughtAgain(AskedAgain asked) {
+    long answers = history.gateway().tag(asked.tag()).rowsAnswered;
+    if (answers < 2 * asked.rows()) {
+      report(CLEARED_CACHE, "the gateway gave only %d answers for %s", answers, asked);
     }
   }
 

@@ -24,10 +24,12 @@ final class Schema {
         CREATE GATEWAY main WITH (url = %s, requests_per_second = %d, http = %s);
         CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small');
         CREATE MODEL packed WITH (gateway = 'main', kind = 'chat', name = 'quill-small', pack_rows = 8);
+        CREATE MODEL forgetful WITH (gateway = 'main', kind = 'chat', name = 'quill-small');
         CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed');
         CREATE TABLE source (id bigint);
         CREATE TABLE ledger_a (tag text, id bigint, answer text);
         CREATE TABLE ledger_b (tag text, id bigint, answer text);
+        CREATE TABLE picks (tag text, id bigint, answer text);
         CREATE TABLE counter AS SELECT 0 AS n
         """
             .formatted(Sql.literal(gateway), limits.quota(), Sql.literal(limits.http())));

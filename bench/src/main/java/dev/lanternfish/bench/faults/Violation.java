@@ -8,6 +8,8 @@ public record Violation(Promise promise, String evidence) {
     CANCEL,
     WRITES,
     LIMIT,
+    BUDGET,
+    CLEARED_CACHE,
     PROGRESS
   }
 

@@ -1,19 +1,26 @@
 package dev.lanternfish.bench.faults;
 
+import static dev.lanternfish.bench.faults.Picker.Kind.JOIN;
+import static dev.lanternfish.bench.faults.Picker.Kind.ORDERED_JOIN;
 import static dev.lanternfish.bench.faults.Violation.Promise.ANSWERS;
+import static dev.lanternfish.bench.faults.Violation.Promise.BUDGET;
 import static dev.lanternfish.bench.faults.Violation.Promise.CANCEL;
+import static dev.lanternfish.bench.faults.Violation.Promise.CLEARED_CACHE;
 import static dev.lanternfish.bench.faults.Violation.Promise.LIMIT;
 import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
 import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.bench.faults.Event.AskedAgain;
+import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Increment;
+import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Reply;
@@ -193,6 +200,55 @@ class RulesTest {
   }
 
   @Test
+  void aReplayThatRepeatsLosesOrAddsARow() {
+    assertThat(broken(pick(JOIN, Reply.SUCCESS, 9, 3))).isEmpty();
+    assertThat(broken(pick(JOIN, Reply.SUCCESS, 3, 3))).containsExactly(ANSWERS);
+    assertThat(broken(pick(JOIN, Reply.SUCCESS, 3, 4))).containsExactly(ANSWERS);
+    assertThat(broken(pick(JOIN, Reply.SUCCESS))).containsExactly(LIMIT);
+    assertThat(broken(pick(JOIN, Reply.SUCCESS, 3, 6, 9))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aReplayThatSkipsARowInOrder() {
+    assertThat(broken(pick(ORDERED_JOIN, Reply.SUCCESS, Picker.TIED - 3, 3))).isEmpty();
+    assertThat(broken(pick(ORDERED_JOIN, Reply.SUCCESS, Picker.TIED, 3))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void rowsOfALimitedInsertThatFailed() {
+    assertThat(broken(pick(JOIN, "40001"), pick(JOIN, "08006"), pick(JOIN, "08006", 3, 6)))
+        .isEmpty();
+    assertThat(broken(pick(JOIN, "40001", 3, 6))).containsExactly(WRITES);
+    assertThat(broken(pick(JOIN, "08006", 3))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void tooManyCallsOverAJoin() {
+    Pick calm =
+        new Pick(JOIN, new Query(PROMPT, Shape.PREDICATE, IDS, 1, true, success(CALM), rows(3)));
+    traffic("t", 1 + LIMITS.slack());
+    assertThat(broken(calm)).isEmpty();
+    traffic("t", 2 + LIMITS.slack());
+    assertThat(broken(calm)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aRequestOverTheBudget() {
+    Traffic traffic = traffic("t", 10);
+    assertThat(broken(new Budget("t", 10))).isEmpty();
+    traffic.arrivals++;
+    assertThat(broken(new Budget("t", 10))).containsExactly(BUDGET);
+  }
+
+  @Test
+  void anAnswerThatOutlivedItsClearing() {
+    traffic("t", 60);
+    assertThat(broken(new AskedAgain("t", 30))).isEmpty();
+    traffic("t", 59);
+    assertThat(broken(new AskedAgain("t", 30))).containsExactly(CLEARED_CACHE);
+  }
+
+  @Test
   void anInternalError() {
     assertThat(broken(new Failure("t", new Reply(0, 1, 2, "08006", "")))).isEmpty();
     assertThat(broken(new Failure("t", new Reply(0, 1, 2, "XX000", "")))).containsExactly(PROGRESS);
@@ -215,6 +271,13 @@ class RulesTest {
 
   private static Query query(int limit, List<Row> rows) {
     return new Query(PROMPT, Shape.SELECT_LIST, IDS, limit, true, success(FAULTY), rows);
+  }
+
+  /** An INSERT with LIMIT 2 that ended with this SQLSTATE and left these rows. */
+  private static Pick pick(Picker.Kind kind, String state, long... ids) {
+    Reply reply = new Reply(0, FAULTY, FAULTY + 1, state, "");
+    return new Pick(
+        kind, new Query(PROMPT, Shape.PREDICATE, Schema.SOURCE, 2, true, reply, rows(ids)));
   }
 
   /** Its client hears of it at 5 s. */
