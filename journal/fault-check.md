@@ -54,11 +54,36 @@ Allowing a few requests over would have hidden a real overshoot of that size, so
 coarse.
 
 **192 answers for `LIMIT 96`.** Replies were being dropped on their way back, so the gateway counted as answered four
-requests that the worker saw fail and sent again. The promise allows that. The rule stays, since the gateway cannot tell
-the two apart, and the manual says how to read such a report.
+requests that the worker saw fail and sent again. The promise allows that. We kept the rule at first, thinking that only a
+lossy network could do this. [A frozen worker does it too](#replies-that-die-with-their-node).
 
 **Every node died after a pause.** The shell that had started the check exited while the nodes were stopped, which is
 when the kernel hangs up on an orphaned process group. Started with `setsid`, the same seed passed.
+
+## Replies that die with their node
+
+The short check once reported 92 calls for `LIMIT 46` with a slack of 32. The gateway had seen two embedding requests of
+46 rows each. The first arrived 45 ms before a worker was frozen, when the median reply took 100 ms. The second came
+4.2 s later, just after that worker was given up. The gateway counted both as answered, since a frozen process's socket
+still takes a reply. No system can finish that query without asking again, and the promise leaves retries out, so the
+rule was wrong. Chat calls show it too: six pauses aimed at `LIMIT 200` on 2 workers gave 230 to 235 answers to exactly
+200 inputs, against a bound of 232.
+
+| option | verdict |
+|---|---|
+| A wider slack | It would have to cover every open request, which can be all n rows, and would excuse new inputs as well |
+| Count calls only after the faults | Blind to a replay that takes other rows, which the check had found before |
+| Count only distinct inputs under faults | Blind to any number of repeats, even far from a fault |
+| Excuse a repeat only if the first answer came just before the fault or during it | The strictest. But how long a reply lies unread or unstored depends on the machine's load, so any margin can fail by chance |
+| Excuse one repeat of each input for each fault that the statement overlapped | Chosen. It needs no margin before the fault, and new inputs keep the old bound |
+
+The fake model counts how often each tagged input is answered. A statement that overlapped no fault of a node keeps the
+old rule. A fault counts for 5 s after it is undone, because a node can be given up after it wakes: the same record has a
+worker lost 0.1 s after the keeper's pause ended. Inserts under a LIMIT are now judged during the faults too.
+
+The price is that one needless repeat of each input passes during a fault. That did happen, and a kill aimed by hand
+found it: a replay of `LIMIT 4000` over a join bought the lost worker's last second of answers again, 4,194 to 4,398
+answers against a bound of 4,064.
 
 ## What it cannot see
 
@@ -68,8 +93,7 @@ when the kernel hangs up on an orphaned process group. Started with `setsid`, th
   other clients.
 - It does not bound the answers that are paid for again. The documented bound is a second's worth, and on a slow machine
   no client can tell that an answer has reached the store.
-- It counts the calls of an INSERT under a LIMIT only after the faults. The gateway answers a frozen worker's open
-  requests, and cannot tell their retries from new calls: `LIMIT 4000` on 4 workers got 4,087 answers to 4,000 inputs.
+- Under a fault it cannot tell the retry of a lost reply from a replay that buys a delivered answer again.
 - A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
 - The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
   record.

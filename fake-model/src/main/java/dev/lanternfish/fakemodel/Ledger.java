@@ -2,6 +2,7 @@ package dev.lanternfish.fakemodel;
 
 import dev.lanternfish.fakemodel.Traffic.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Records arrivals and their outcomes, and decides which are within the quota. */
@@ -11,6 +12,7 @@ final class Ledger {
   private final Stats stats = new Stats();
   private final DistinctInputs asked = new DistinctInputs();
   private final DistinctInputs answered = new DistinctInputs();
+  private final AnswerCounts answerCounts = new AnswerCounts();
   private final Windows arrived = new Windows();
   private final Windows admitted = new Windows();
 
@@ -20,7 +22,8 @@ final class Ledger {
     double time = originSeconds + nanos / 1e9;
     stats.arrive(question.rows.size(), time);
     question.tags.forEach(
-        (tag, rows) -> stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows, time));
+        (tag, rows) ->
+            stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows.size(), time));
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
     asked.addAll(question);
     int tokens = Math.clamp(question.inputTokens + question.outputCap, 0, 10_000_000);
@@ -39,6 +42,7 @@ final class Ledger {
   synchronized void answered(Question question, Behavior behavior) {
     end(question, Outcome.ANSWERED);
     answered.addAll(question);
+    question.tags.forEach(this::countRepeats);
     stats.inputTokens += question.inputTokens;
     stats.outputTokens += question.outputTokens;
     stats.bill +=
@@ -70,9 +74,18 @@ final class Ledger {
     return Reply.json(stats);
   }
 
+  private void countRepeats(String tag, List<Answers> rows) {
+    for (Answers row : rows) {
+      int before = answerCounts.add(tag, row);
+      if (before > 0) {
+        add(stats.repeats.computeIfAbsent(tag, _ -> new ArrayList<>()), before - 1, 1);
+      }
+    }
+  }
+
   private void end(Question question, Outcome outcome) {
     stats.end(question.rows.size(), outcome);
-    question.tags.forEach((tag, rows) -> stats.tag(tag).end(rows, outcome));
+    question.tags.forEach((tag, rows) -> stats.tag(tag).end(rows.size(), outcome));
     double now = now();
     for (int second = secondOf(question.arrivedAt); second <= secondOf(now); second++) {
       double start = stats.firstArrival + second;
@@ -89,11 +102,11 @@ final class Ledger {
     return (int) (time - stats.firstArrival);
   }
 
-  private static void add(List<Long> perSecond, int second, long amount) {
-    while (perSecond.size() <= second) {
-      perSecond.add(0L);
+  private static void add(List<Long> counts, int index, long amount) {
+    while (counts.size() <= index) {
+      counts.add(0L);
     }
-    perSecond.set(second, perSecond.get(second) + amount);
+    counts.set(index, counts.get(index) + amount);
   }
 
   private static final class Windows {

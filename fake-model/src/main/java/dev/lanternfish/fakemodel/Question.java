@@ -18,8 +18,8 @@ final class Question {
   final List<Answers> rows = new ArrayList<>(1);
   final Set<Marker> markers = EnumSet.noneOf(Marker.class);
 
-  /** For each [tag:NAME], how many inputs carry it. */
-  final Map<String, Integer> tags = new HashMap<>();
+  /** For each [tag:NAME], the inputs that carry it. */
+  final Map<String, List<Answers>> tags = new HashMap<>();
 
   long inputTokens;
   long longestInputTokens;
@@ -43,14 +43,14 @@ final class Question {
         markers.add(marker);
       }
     }
+    Answers answers = Answers.to(text);
     if (text.contains("[tag:")) {
       TAG.matcher(text)
           .results()
           .map((MatchResult tag) -> tag.group(1))
           .distinct()
-          .forEach(tag -> tags.merge(tag, 1, Integer::sum));
+          .forEach(tag -> tags.computeIfAbsent(tag, _ -> new ArrayList<>(1)).add(answers));
     }
-    Answers answers = Answers.to(text);
     rows.add(answers);
     return answers;
   }

@@ -45,6 +45,9 @@ public final class Stats extends Traffic {
   /** Traffic whose inputs contain [tag:NAME]. */
   public Map<String, Traffic> tags = new TreeMap<>();
 
+  /** By tag: how many inputs were answered a second time, how many a third time, and so on. */
+  public Map<String, List<Long>> repeats = new TreeMap<>();
+
   public Traffic tag(String name) {
     return tags.getOrDefault(name, new Traffic());
   }

@@ -75,6 +75,20 @@ class FakeModelTest {
   }
 
   @Test
+  void countsHowOftenATaggedInputIsAnsweredAgain() {
+    for (String text : List.of("a", "a", "a", "b", "b", "c")) {
+      chat("[tag:again] " + text).join();
+    }
+    chat("[tag:once] a").join();
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(model.client().stats().repeats)
+                    .isEqualTo(Map.of("again", List.of(2L, 1L))));
+  }
+
+  @Test
   void aWrongOptionIsNamedAndChangesNothing() {
     assertThatThrownBy(
             () -> model.client().configure(Map.of("fail_with", "forbidden", "share_500", 2)))

@@ -93,6 +93,9 @@ sealed interface Event {
   /** Any statement's error, for the report. */
   record Failure(String sql, Reply reply) implements Event {}
 
+  /** Nodes were killed, stopped or frozen for this time, and so may have lost replies. */
+  record Outage(double began, double ended) implements Event {}
+
   /** A fault or a change of the quota, to read the rest by. */
   record Note(double at, String text) implements Event {}
 }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /** One run: load under faults, then recovery, then every kind of statement once more in calm. */
 public final class FaultCheck {
@@ -24,7 +23,7 @@ public final class FaultCheck {
 
   /** Returns once the last fault has been undone. */
   public interface Faults {
-    void inflict(Consumer<String> notes) throws IOException, InterruptedException;
+    void inflict(Recorder recorder) throws IOException, InterruptedException;
   }
 
   private interface Condition {
@@ -75,7 +74,7 @@ public final class FaultCheck {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
       recorder.note("the load begins");
       try (Load load = new Load(client, gateway, limits.quota())) {
-        faults.inflict(recorder::note);
+        faults.inflict(recorder);
         recorder.note("the faults are over");
         load.finish();
       }

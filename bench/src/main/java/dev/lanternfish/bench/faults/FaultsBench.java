@@ -84,7 +84,12 @@ public final class FaultsBench implements Callable<Integer> {
         new FakeModelClient(gateway),
         new Limits(workers, quota, http),
         seed,
-        _ -> Thread.sleep(Duration.ofSeconds(seconds)));
+        recorder -> {
+          // The times of the faults are unknown here.
+          double began = recorder.now();
+          Thread.sleep(Duration.ofSeconds(seconds));
+          recorder.outageSince(began);
+        });
   }
 
   private Report checkLocal() throws IOException, InterruptedException {

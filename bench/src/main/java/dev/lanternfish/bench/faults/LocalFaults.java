@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Consumer;
 
 /** Inflicts each of some faults on a local cluster. The seed fixes order, victims and lengths. */
 public final class LocalFaults implements FaultCheck.Faults {
@@ -34,15 +33,19 @@ public final class LocalFaults implements FaultCheck.Faults {
   }
 
   @Override
-  public void inflict(Consumer<String> notes) throws IOException, InterruptedException {
+  public void inflict(Recorder recorder) throws IOException, InterruptedException {
     for (Fault fault : faults) {
       // Sometimes too short to recover from the last fault.
       Thread.sleep(random.nextInt(2000, 8000));
       List<LocalNode> victims = victims(fault);
-      notes.accept(fault + " " + victims.stream().map(LocalNode::name).toList());
+      double began = recorder.now();
+      recorder.note(fault + " " + victims.stream().map(LocalNode::name).toList());
       inflict(fault, victims);
       cluster.up();
-      notes.accept("undone");
+      recorder.note("undone");
+      if (!victims.isEmpty()) {
+        recorder.outageSince(began);
+      }
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Collects all clients' events, on one clock. */
-final class Recorder {
+public final class Recorder {
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger tags = new AtomicInteger();
   private final double gatewayOffset;
@@ -44,6 +44,11 @@ final class Recorder {
   void note(String text) {
     add(new Event.Note(now(), text));
     System.out.printf("%5.1f s: %s%n", now() - start, text);
+  }
+
+  /** Records an outage that ends now. */
+  void outageSince(double began) {
+    add(new Event.Outage(began, now()));
   }
 
   /** From now on no statement has an excuse for failing. */

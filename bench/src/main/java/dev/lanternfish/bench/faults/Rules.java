@@ -18,6 +18,7 @@ import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Increment;
 import dev.lanternfish.bench.faults.Event.Note;
+import dev.lanternfish.bench.faults.Event.Outage;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
@@ -39,6 +40,9 @@ import java.util.stream.LongStream;
 /** Compares a record with the promises. It looks at nothing else. */
 final class Rules {
   private static final double CANCEL_SECONDS = 2;
+
+  /** A node can still be given up for lost this long after its fault was undone. */
+  private static final double AFTERMATH_SECONDS = 5;
 
   private final History history;
   private final Limits limits;
@@ -71,7 +75,7 @@ final class Rules {
         case Surprise(Violation violation) -> rules.violations.add(violation);
         case Failure(String sql, Reply reply) when reply.state().startsWith("XX") ->
             rules.report(PROGRESS, "an internal error from %s: %s", sql, reply);
-        case Failure _, Read _, Increment _, Note _ -> {}
+        case Failure _, Read _, Increment _, Outage _, Note _ -> {}
       }
     }
     return rules.violations;
@@ -116,9 +120,7 @@ final class Rules {
             sortKeys(qualifying(query).limit(rows.size())))) {
       report(LIMIT, "%s skipped a row that sorts before one that it took", query.prompt().tag());
     }
-    // The gateway answers a frozen worker's open requests, and cannot tell their retries from
-    // calls.
-    if (pick.kind() != Picker.Kind.EXISTS && query.reply().began() >= history.calmFrom()) {
+    if (pick.kind() != Picker.Kind.EXISTS) {
       checkCalls(query);
     }
   }
@@ -149,10 +151,13 @@ final class Rules {
     Traffic traffic = history.gateway().tag(query.prompt().tag());
     boolean calm = query.reply().began() >= history.calmFrom();
     boolean predicate = query.shape() == Shape.PREDICATE;
+    long outages = calm ? 0 : outagesDuring(query.reply());
     // Under faults an abandoned request may have failed with its node, and so has a free retry.
     long calls =
-        Math.max(traffic.rowsAnswered, calm ? traffic.arrivals - traffic.failed : 0)
-            - (predicate ? history.gateway().tag(query.prompt().rejectedTag()).rowsAnswered : 0);
+        Math.max(
+                answersLessRetries(query.prompt().tag(), outages),
+                calm ? traffic.arrivals - traffic.failed : 0)
+            - (predicate ? answersLessRetries(query.prompt().rejectedTag(), outages) : 0);
     int slack = calm && !predicate && !query.hedging() ? 0 : limits.slack();
     if (calls > query.limit() + slack) {
       report(
@@ -166,6 +171,23 @@ final class Rules {
           slack,
           query.reply());
     }
+  }
+
+  private long outagesDuring(Reply reply) {
+    return history.all(Outage.class).stream()
+        .filter(outage -> outage.began() <= reply.ended())
+        .filter(outage -> reply.began() <= outage.ended() + AFTERMATH_SECONDS)
+        .count();
+  }
+
+  /**
+   * The gateway counts a request as answered even if the reply dies with its node. So each outage
+   * excuses one repeat of each input, and no new input.
+   */
+  private long answersLessRetries(String tag, long outages) {
+    List<Long> repeats = history.gateway().repeats.getOrDefault(tag, List.of());
+    return history.gateway().tag(tag).rowsAnswered
+        - repeats.stream().limit(outages).mapToLong(Long::longValue).sum();
   }
 
   private void checkBudget(Budget budget) {

@@ -20,6 +20,7 @@ import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Increment;
+import dev.lanternfish.bench.faults.Event.Outage;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
@@ -41,6 +42,7 @@ class RulesTest {
   private static final Limits LIMITS = new Limits(2, 500, "1.1");
   private static final double FAULTY = 10;
   private static final double CALM = 100;
+  private static final Outage OUTAGE = new Outage(FAULTY + 0.5, FAULTY + 3);
   private static final Prompt PROMPT = Prompt.plain("t");
   private static final Ids IDS = new Ids(1, 3);
 
@@ -200,6 +202,49 @@ class RulesTest {
   }
 
   @Test
+  void repeatsThatNoOutageExplains() {
+    Query query = query(1, rows(1));
+    answered("t", 1 + LIMITS.slack(), 1);
+    assertThat(broken(query, OUTAGE)).isEmpty();
+    assertThat(broken(query, new Outage(1, FAULTY - 5))).isEmpty();
+    assertThat(broken(query)).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(1, FAULTY - 5.1))).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(FAULTY + 1.1, 20))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aRepeatOnceTheClusterHasRecovered() {
+    Query calm = new Query(PROMPT, Shape.SELECT_LIST, IDS, 1, false, success(CALM), rows(1));
+    answered("t", 1, 1).arrivals = 1;
+    assertThat(broken(calm, new Outage(FAULTY, CALM - 1))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void tooManyDistinctInputsDuringAnOutage() {
+    answered("t", 1 + LIMITS.slack(), 20);
+    assertThat(broken(query(1, rows(1)), OUTAGE)).isEmpty();
+    answered("t", 2 + LIMITS.slack(), 20);
+    assertThat(broken(query(1, rows(1)), OUTAGE)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void moreRepeatsOfAnInputThanOutages() {
+    answered("t", 1 + LIMITS.slack(), 20, 1);
+    assertThat(broken(query(1, rows(1)), OUTAGE, new Outage(1, FAULTY))).isEmpty();
+    assertThat(broken(query(1, rows(1)), OUTAGE)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aReplayThatAsksAboutTooManyOtherRows() {
+    Pick pick = pick(JOIN, Reply.SUCCESS, 3, 6);
+    answered(PROMPT.rejectedTag(), 70, 40);
+    answered("t", 72 + LIMITS.slack(), 60);
+    assertThat(broken(pick, OUTAGE)).isEmpty();
+    answered("t", 73 + LIMITS.slack(), 60);
+    assertThat(broken(pick, OUTAGE)).containsExactly(LIMIT);
+  }
+
+  @Test
   void aReplayThatRepeatsLosesOrAddsARow() {
     assertThat(broken(pick(JOIN, Reply.SUCCESS, 9, 3))).isEmpty();
     assertThat(broken(pick(JOIN, Reply.SUCCESS, 3, 3))).containsExactly(ANSWERS);
@@ -267,6 +312,12 @@ class RulesTest {
     traffic.rowsAnswered = answered;
     gateway.tags.put(tag, traffic);
     return traffic;
+  }
+
+  /** This many inputs were answered, some a second time, and so on. */
+  private Traffic answered(String tag, long inputs, long... repeats) {
+    gateway.repeats.put(tag, LongStream.of(repeats).boxed().toList());
+    return traffic(tag, inputs + LongStream.of(repeats).sum());
   }
 
   private static Query query(int limit, List<Row> rows) {
