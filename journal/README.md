@@ -21,7 +21,7 @@ exists there, and later versions are [measured against it](../docs/benchmarks.md
 
 | Area | Records |
 |---|---|
-| Fewest calls | [call lifting](call-lifting.md), [answer store](answer-store.md), [daily limits](daily-limits.md) |
+| Fewest calls | [call lifting](call-lifting.md), [stopping early](stopping-early.md), [answer store](answer-store.md), [daily limits](daily-limits.md) |
 | A full quota | [call operator](call-operator.md), [hedging](hedging.md), [the CPU of a call](cpu-of-a-call.md), [eighty workers](eighty-workers.md) |
 | Faults | [keeper](keeper.md), [recovery](recovery.md), [jobs](jobs-exactly-once.md), [garbage collection](garbage-collection.md), [memory](operator-memory.md) |
 | SQL | [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md) |

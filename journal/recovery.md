@@ -50,6 +50,10 @@ A join does not: with a worker killed a third of the way through `LIMIT 3000`, t
 Only the last was built. It is the one place where rows of two attempts meet, so it is allowed only below a short list
 of plan nodes, and fails the statement if a kept row does not come again.
 
+That was not enough, and my test could not see it, because it counted distinct inputs. The fault check counted answers:
+4,194 to 4,458 for an allowance of 4,064. The replay asked about the right rows, but the lost worker had owned some of
+their answers and had not copied out its last second. So the coordinator keeps the answers beside the rows.
+
 ## Smaller findings
 
 - A task that fails must never look finished. It sends no end on its exchanges, and a request for a split from a task

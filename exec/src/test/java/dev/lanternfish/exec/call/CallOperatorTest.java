@@ -52,7 +52,7 @@ class CallOperatorTest {
   private static final int PAGE_ROWS = 10;
   private static final Expr ID = new ColumnRef(0, BIGINT);
   private static final Expr BODY = new ColumnRef(1, TEXT);
-  private static final Model MODEL =
+  static final Model MODEL =
       new Model(
           "m",
           new Gateway(

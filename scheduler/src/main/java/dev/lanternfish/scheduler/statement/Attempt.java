@@ -59,7 +59,7 @@ final class Attempt {
     this.stages = stages;
     resultMemory = statement.node.memory().account(statement.context.id(), statement.callsModels());
     result = new PageQueue(resultMemory.reserve(), RESULT_BYTES, 1);
-    ties = new RootTies(statement.rows, result, statement.demand, statement.firstInputs);
+    ties = new RootTies(statement.rows, result, statement.demand, statement.history);
   }
 
   /**

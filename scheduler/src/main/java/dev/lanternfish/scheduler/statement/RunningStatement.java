@@ -7,7 +7,6 @@ import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.call.Demand;
-import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
@@ -103,7 +102,7 @@ final class RunningStatement implements Execution {
 
   private void open() {
     opened = true;
-    cancelled.thenRun(() -> statement.firstInputs.values().forEach(FirstInput::clear));
+    cancelled.thenRun(statement.history::clear);
     splitRows =
         statement.plan.fragments().stream()
             .flatMap(fragment -> statement.splits(fragment).stream())

@@ -4,14 +4,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.exec.call.Demand;
-import dev.lanternfish.exec.call.FirstInput;
+import dev.lanternfish.exec.call.KeptAnswers;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
-import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.task.LimitHistory;
 import dev.lanternfish.scheduler.task.NodeServices;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
@@ -33,7 +33,7 @@ final class Statement {
   final StatementContext context;
   final CoordinatorRows rows;
   final Workers workers;
-  final Map<ModelCall, FirstInput> firstInputs;
+  final LimitHistory history;
 
   /** Replaced, if at all, before the first attempt. */
   Demand demand = Demand.all();
@@ -53,7 +53,7 @@ final class Statement {
     this.plan = plan;
     this.context = context;
     this.rows = rows;
-    this.firstInputs = FirstInputs.of(plan);
+    this.history = new LimitHistory(FirstInputs.of(plan), new KeptAnswers());
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
     this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();

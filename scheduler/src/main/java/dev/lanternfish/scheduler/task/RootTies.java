@@ -1,16 +1,12 @@
 package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.exec.call.Demand;
-import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.exec.exchange.Inlet;
-import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.scheduler.CoordinatorRows;
-import java.util.Map;
 
 /**
  * What ties the tasks on a statement's own coordinator to its client.
  *
  * @param result takes the root fragment's rows, from one writer
  */
-public record RootTies(
-    CoordinatorRows rows, Inlet result, Demand demand, Map<ModelCall, FirstInput> firstInputs) {}
+public record RootTies(CoordinatorRows rows, Inlet result, Demand demand, LimitHistory history) {}

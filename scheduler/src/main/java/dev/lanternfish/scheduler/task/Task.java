@@ -10,6 +10,7 @@ import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
 import dev.lanternfish.exec.match.FirstMatchOperators;
+import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.stream.StreamingOperators;
@@ -37,6 +38,7 @@ final class Task {
   private final Site site;
   private final TaskContext context;
   private final TaskEdges edges;
+  private final Reservation keptAnswersMemory;
   private final CallCounters counters = new CallCounters();
   private final List<ModelCaller> callers = new ArrayList<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -50,6 +52,7 @@ final class Task {
         site.node().memory().account(assignment.statement().id(), assignment.calling());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
+    keptAnswersMemory = memory.reserve();
     done.whenComplete((_, _) -> release());
   }
 
@@ -89,7 +92,7 @@ final class Task {
             spec.size().tasks(),
             site.assignment().slack(),
             this::demandOn,
-            site.ties() instanceof RootTies ties ? ties.firstInputs() : Map.of(),
+            site.ties() instanceof RootTies ties ? ties.history().firstInputs() : Map.of(),
             counters);
     PlanNode root = spec.fragment().root();
     FragmentPlanner planner =
@@ -108,8 +111,11 @@ final class Task {
   }
 
   private ModelCaller openCaller() {
-    callers.add(site.node().calls().caller(context.statement()));
-    return callers.getLast();
+    ModelCaller caller = site.node().calls().caller(context.statement());
+    callers.add(caller);
+    return site.ties() instanceof RootTies ties && !ties.history().firstInputs().isEmpty()
+        ? ties.history().answers().around(caller, keptAnswersMemory)
+        : caller;
   }
 
   /**
