@@ -34,11 +34,10 @@ permits are out for 5 s anyway. It was removed.
 
 That measurement misled me. On 80 machines over MinIO, with 11 million answers, killing an owner made analysts' queries
 take up to 21 s. Its replacement was a worker that had owned nothing, so it needed a little from every segment of every
-owner: over a thousand files, read three at a time, while look-ups waited up to 10 s for each load. (That is the cause
-as read from the code; the fix has not been run on those machines.) A warm copy among the owners would not have helped
+owner: over a thousand files, read three at a time, while look-ups waited up to 10 s for each load. A warm copy among the owners would not have helped
 such a newcomer. Now a small statement waits 250 ms behind a long load and then pays, 16 reads are open at once, and small
-segments merge after 20 s instead of 120. A large statement waits while the load moves. With a month of segments a
-takeover will still read every file's index, which was not measured.
+segments merge after 20 s instead of 120. A large statement waits while the load moves, unless it can
+[borrow from the last owner](eighty-workers.md).
 
 I expected 40 million answers to outlast a 10 s wait after every disk was wiped, and to be paid for in part. None was,
 probably because segments load oldest first and the replay asks in the same order. Peak memory was 1,750 MB of 2 GB.

@@ -40,14 +40,27 @@ a race: a busy coordinator answered a query about a lease before it had recorded
 the reload. A small statement now waits 250 ms and then pays (7fd5fcb). With 31 million answers stored, the worst query
 begun in the ten seconds around a kill took 3.3 s.
 
+**5. Raising the quota to 150,000/s collapsed the rate** (5263b13, 31 million answers stored). It began at 56,000/s, fell by
+about an eighth each second to 2,400/s, and had not recovered after 35 s. The raise makes 49 more workers owners. Each held a
+job's asks until it had loaded its shards, so the job's windows filled with held asks and the old owners starved too.
+
+| Option | Verdict |
+|---|---|
+| Fewer owners at high quotas | Avoids this one raise, but not a smaller one, nor added workers |
+| The keeper deals shards only to a worker that has loaded them | The keeper would have to know about models, and workers would load answers that nobody asks for |
+| Askers route around an owner that is loading | The old owners hold only 38% of the permits, so the rate stays near 56,000/s until the load ends |
+| **The new owner borrows from the last one's disk while it loads** | It uses its own permits at once, and the store is off the path |
+
+Only the last was built, together with segment names that list their shards, so that a load opens only the files that it
+needs. The same raise on 80 machines (666e1d2) then gave 52,000 in its first second and 133,000 in the next, and averaged
+139,800. That job also asked again for all 40 million earlier answers, and bought none. The two changes were not measured apart,
+and that run had a machine for each worker where the failed one had two workers a machine. What holds it at 93% was not looked into.
+
 ## Still open
 
-- **Raising the quota to 150,000/s on that cluster collapsed the rate** (5263b13, 31 million answers stored, one fake
-  gateway on 6 cores). It began at 56,000/s, fell by about an eighth each second to 2,400/s, and had not recovered after
-  35 s. Nothing was refused. That shape is what a fixed window does when it fills with asks for owners that do not
-  answer. The raise makes 49 more workers owners, each of which must reload its shards before it answers a job, so that
-  is our guess. We did not confirm it. Eight workers with an empty store reach 142,000/s.
-- **Narrow scans of the whole table are slow.** `count(*) WHERE status = 'open'` took 29 s on 160 cores, and 20 s on 120
-  once small row groups were joined into larger splits. Round trips to the store are the likely cause.
-- **Losing a job's coordinator replays the job.** Three million calls in, that cost about 5 s of quota. Replaying all 40
-  million rows from stored answers took 33 s, which bounds the cost at the job's end.
+- **Narrow scans of the whole table are slow.** `count(*) WHERE status = 'open'` takes 16 to 20 s. The four MinIO nodes are
+  then about 75% busy and the workers 6%, so more workers would not help. Fewer, larger reads or a cache on the workers might.
+- **Losing a job's coordinator replays the job.** Twelve minutes in, with an owner lost too, that cost about 3.5 s of quota.
+  Replaying all 40 million rows from stored answers took 33 s, which bounds the cost at the job's end.
+- **A dead owner has nothing to lend.** With a month of answers stored, its replacement must load gigabytes. It can borrow the
+  shards that it takes from living owners, but a job waits for the dead one's. That was not measured beyond one night's answers.
