@@ -16,6 +16,7 @@ import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
+import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Sampler;
 import dev.lanternfish.planner.cost.StatisticsSource;
@@ -139,6 +140,7 @@ public final class Planner {
         PushDownFilters::apply,
         prune,
         SplitDistinctAggregates::apply,
+        UnmatchedToAnti::apply,
         RaiseCostlyExists::apply,
         rel -> OrderJoins.apply(rel, estimator),
         SkipDroppedGroups::apply,

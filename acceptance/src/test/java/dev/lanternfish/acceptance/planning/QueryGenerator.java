@@ -60,6 +60,46 @@ final class QueryGenerator {
         false);
   }
 
+  /** A LIMIT over a join whose partners a model picks, with a WHERE that may test either side. */
+  Generated nextOverPartners() {
+    Source rows = source(random.nextInt(2), List.of());
+    Source other = source(random.nextInt(2), List.of());
+    List<Source> scope = List.of(rows);
+    String match =
+        "%s %s %s AND %s"
+            .formatted(
+                number(List.of(other)),
+                pick("=", "=", "<"),
+                number(scope),
+                call("ai_filter(%s, 'urgent?')", 1, List.of(other, rows)));
+    String partner = other.alias;
+    String join =
+        pick(
+                "LEFT JOIN %s ON %s",
+                "LEFT JOIN %s ON %s",
+                "CROSS JOIN LATERAL (SELECT * FROM %s WHERE %s ORDER BY t, k, g, s LIMIT 2) %s",
+                "LEFT JOIN LATERAL (SELECT * FROM %s WHERE %s ORDER BY t, k, g, s LIMIT 1) %s ON true",
+                "CROSS JOIN LATERAL (SELECT count(*) k, min(g) g, min(s) s, max(t) t FROM %s WHERE %s) %s")
+            .formatted(other.sql, match, partner);
+    String unmatched = column(List.of(other), "k", "g", "s", "t") + " IS NULL";
+    String own = condition(1, scope);
+    String where =
+        pick("", " WHERE " + own, " WHERE " + unmatched, " WHERE " + own + " AND " + unmatched);
+    // Only a unique k with at most one partner gives an order in which the partners can be shown.
+    boolean showsPartner = rows.uniqueK && join.contains("LATERAL") && !join.contains("LIMIT 2");
+    return new Generated(
+        "SELECT %1$s.*%2$s FROM %3$s %4$s%5$s ORDER BY 1, 2, 3, 4%6$s"
+            .formatted(
+                rows.alias,
+                showsPartner ? ", " + partner + ".*" : "",
+                rows.sql,
+                join,
+                where,
+                random.nextInt(6) == 0 ? "" : limit(true)),
+        true,
+        false);
+  }
+
   private String earlyStop(Source rows) {
     List<Source> scope = List.of(rows);
     Source other = source(random.nextInt(2), List.of());

@@ -54,6 +54,11 @@ class RandomCallsTest {
     return seeds(QueryGenerator::nextWithEarlyStop);
   }
 
+  @TestFactory
+  Stream<DynamicTest> limitingPartnersLosesNoRow() {
+    return seeds(QueryGenerator::nextOverPartners);
+  }
+
   private static Stream<DynamicTest> seeds(
       Function<QueryGenerator, QueryGenerator.Generated> kind) {
     return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

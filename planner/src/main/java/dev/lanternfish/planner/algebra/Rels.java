@@ -2,6 +2,7 @@ package dev.lanternfish.planner.algebra;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -148,6 +149,18 @@ public final class Rels {
 
   public static boolean hasCalls(Rel rel) {
     return anyTerm(rel, Terms::hasCalls);
+  }
+
+  /** Whether a join has calls in its condition or its right side. */
+  public static boolean asksAboutPartners(Rel.Join join) {
+    return Terms.hasCalls(join.condition()) || hasCalls(join.right());
+  }
+
+  /** Whether it has a term that needs its guard, or a scalar subquery that may find two rows. */
+  public static boolean needsItsGuard(Rel rel) {
+    return anyTerm(rel, Terms::needsItsGuard)
+        || nodes(rel).stream()
+            .anyMatch(node -> node instanceof Rel.Join join && join.kind() == JoinKind.SINGLE);
   }
 
   /** The computed variables that hold an answer, or depend on one. */

@@ -27,6 +27,9 @@ public final class Terms {
   private static final int MAX_INLINED_PARTS = 200;
 
   private static final String RAISE_ERROR = "raise_error";
+  private static final Set<String> DIVISIONS = Set.of("/", "%", "mod");
+  private static final Set<String> FAIL_ON_SOME_VALUES =
+      Set.of(RAISE_ERROR, "sqrt", "ln", "log", "log10");
 
   private Terms() {}
 
@@ -150,15 +153,15 @@ public final class Terms {
             .sum();
   }
 
-  /** Whether a term divides or parses text, which queries commonly guard with a condition. */
+  /** Whether a term divides, parses text or the like, which queries commonly guard. */
   public static boolean needsItsGuard(Term term) {
     return anyPart(
         term,
         part ->
             switch (part) {
               case Term.Call call ->
-                  call.function().equals(RAISE_ERROR)
-                      || (Set.of("/", "%").contains(call.function())
+                  FAIL_ON_SOME_VALUES.contains(call.function())
+                      || (DIVISIONS.contains(call.function())
                           && !(call.arguments().getLast() instanceof Term.Literal));
               case Term.Special special ->
                   special.form() == Expr.Form.CAST

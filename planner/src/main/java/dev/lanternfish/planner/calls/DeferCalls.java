@@ -76,13 +76,13 @@ public final class DeferCalls {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
       case Rel.Compute compute -> {
-        Map<Variable, Term> costly = Terms.definitions(compute.assignments());
-        costly.values().removeIf(value -> !Terms.hasCalls(value));
-        List<Assignment> cheap =
+        Map<Variable, Term> later = Terms.definitions(compute.assignments());
+        later.values().removeIf(value -> !input.mustWait(value));
+        List<Assignment> now =
             compute.assignments().stream()
-                .filter(one -> !costly.containsKey(one.variable()))
+                .filter(one -> !later.containsKey(one.variable()))
                 .toList();
-        yield input.over(Rels.compute(input.rel(), cheap)).plus(costly, List.of());
+        yield input.over(Rels.compute(input.rel(), now)).plus(later, List.of());
       }
       case Rel.Filter filter -> {
         CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(filter.condition()));

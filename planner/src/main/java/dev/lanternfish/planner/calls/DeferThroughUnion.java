@@ -54,7 +54,7 @@ final class DeferThroughUnion {
               .toList();
       List<Term> cases = new ArrayList<>();
       for (int branch = 0; branch < terms.size(); branch++) {
-        if (Terms.hasCalls(terms.get(branch))) {
+        if (branches.get(branch).mustWait(terms.get(branch))) {
           cases.addAll(
               List.of(
                   Logic.compare(number, "=", Terms.bigint(branch)),
@@ -65,7 +65,7 @@ final class DeferThroughUnion {
       addColumn(
           cheap,
           branch ->
-              Terms.hasCalls(terms.get(branch))
+              branches.get(branch).mustWait(terms.get(branch))
                   ? Terms.nullOf(variable.type())
                   : terms.get(branch));
       if (!cases.isEmpty()) {

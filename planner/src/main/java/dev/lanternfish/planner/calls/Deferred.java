@@ -40,6 +40,11 @@ record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
     return Terms.substitute(term, values);
   }
 
+  /** Whether to defer a value: it calls a model, or it can fail and a predicate may guard it. */
+  boolean mustWait(Term value) {
+    return Terms.hasCalls(value) || (Terms.needsItsGuard(value) && !predicates.isEmpty());
+  }
+
   /** Tests the predicates here. */
   Deferred filtered() {
     return new Deferred(Rels.filter(rel, predicates), values, List.of());

@@ -6,10 +6,14 @@ import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Ties;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -55,19 +59,66 @@ public final class PushDownLimits {
     return Rels.withInput(limit, withFewerInputRows(input, limit, List.of()));
   }
 
-  /**
-   * Each left row of a left join gives at least one row, so only the first few need their calls.
-   */
+  /** If each left row of a join gives at least one row, only the first few need their calls. */
   private static Rel withFewerInputRows(Rel rows, Rel.Limit limit, List<Ordering> order) {
     if (limit.count() == Long.MAX_VALUE || !Rels.hasCalls(rows)) {
       return rows;
     }
-    if (rows instanceof Rel.Join join
-        && join.kind() == JoinKind.LEFT
-        && orders(order, join.left())) {
-      return Rels.rejoin(join, first(join.left(), limit, order), join.right());
-    }
-    return rows;
+    return withoutFruitlessRows(rows)
+        .filter(join -> orders(order, join.left()))
+        .<Rel>map(join -> Rels.rejoin(join, first(join.left(), limit, order), join.right()))
+        .orElse(rows);
+  }
+
+  /** The same rows, as a join in which each left row gives at least one. */
+  private static Optional<Rel.Join> withoutFruitlessRows(Rel rows) {
+    return switch (rows) {
+      case Rel.Join join when join.kind() == JoinKind.LEFT -> Optional.of(join);
+      case Rel.Filter(Rel.Join join, Term condition)
+          when (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.INNER)
+              && Rels.asksAboutPartners(join)
+              && !Terms.uses(condition, Rels.variables(join.right())) -> {
+        Rel left = new Rel.Filter(join.left(), condition);
+        yield canRunTwice(left)
+            ? withoutFruitlessRows(Rels.rejoin(join, left, join.right()))
+            : Optional.empty();
+      }
+      case Rel.Join join
+          when join.kind() == JoinKind.INNER
+              && join.condition().equals(Logic.TRUE)
+              && Rels.isLateral(join)
+              && Rels.asksAboutPartners(join)
+              && canRunTwice(join.left()) ->
+          Rels.hasExactlyOneRow(join.right())
+              ? Optional.of(join)
+              : candidates(join.right())
+                  .map(found -> new Term.Subquery(Term.Subquery.Kind.ANY, found, Logic.TRUE))
+                  .map(any -> Rels.rejoin(join, new Rel.Filter(join.left(), any), join.right()));
+      default -> Optional.empty();
+    };
+  }
+
+  /** Decorrelation reads a join's left side again, LIMIT and all. */
+  private static boolean canRunTwice(Rel rel) {
+    return Ties.canBeBroken(rel) && !Rels.anyTerm(rel, Terms::hasSubquery);
+  }
+
+  /** The filtered rows of which a subquery takes the first few, so that it is empty if they are. */
+  private static Optional<Rel> candidates(Rel subquery) {
+    return belowValuesAndOrder(subquery) instanceof Rel.Limit limit
+            && limit.offset() == 0
+            && belowValuesAndOrder(limit.input()) instanceof Rel.Filter filter
+            && canRunTwice(filter)
+            && Ties.isRepeatable(filter)
+        ? Optional.of(filter)
+        : Optional.empty();
+  }
+
+  private static Rel belowValuesAndOrder(Rel rel) {
+    return switch (rel) {
+      case Rel.Compute _, Rel.Sort _ -> belowValuesAndOrder(((Rel.Unary) rel).input());
+      default -> rel;
+    };
   }
 
   private static boolean orders(List<Ordering> order, Rel rel) {

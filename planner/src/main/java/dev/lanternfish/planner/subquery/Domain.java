@@ -81,12 +81,11 @@ final class Domain {
   }
 
   /**
-   * The rows to take the values from: as few as can be if each costs calls, and else those that are
-   * quickest to get.
+   * The rows to take the values from: as few as can be if each costs calls or can fail, and else
+   * those that are quickest to get.
    */
   static Rel source(Rel.Join join) {
-    boolean exact =
-        Rels.anyTerm(join.right(), term -> Terms.hasCalls(term) || Terms.needsItsGuard(term));
+    boolean exact = Rels.hasCalls(join.right()) || Rels.needsItsGuard(join.right());
     Set<Variable> right = Rels.variables(join.right());
     List<Term> guard =
         Logic.conjuncts(join.condition()).stream()
@@ -98,10 +97,12 @@ final class Domain {
   private static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {
     switch (rel) {
       case Rel.Filter filter -> {
+        // A condition that can raise an error may run again only on the rows that it first saw.
+        boolean sameRows = exact && !Rels.anyTerm(filter, Terms::isVolatile);
         List<Term> cheap =
             Logic.conjuncts(filter.condition()).stream()
-                .filter(
-                    conjunct -> !Terms.isAnchored(conjunct) && (exact || !Terms.hasCalls(conjunct)))
+                .filter(conjunct -> sameRows || !Terms.isAnchored(conjunct))
+                .filter(conjunct -> exact || !Terms.hasCalls(conjunct))
                 .toList();
         Rel input =
             superset(

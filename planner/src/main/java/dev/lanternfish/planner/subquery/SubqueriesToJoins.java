@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -100,7 +101,10 @@ public final class SubqueriesToJoins {
             .filter(Terms::hasSubquery)
             .sorted(Comparator.comparing(Terms::hasCalls))
             .toList()) {
-      if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
+      Optional<Rel> early = beforeCostlyJoin(conjunct, input);
+      if (early.isPresent()) {
+        input = early.get();
+      } else if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
         joinAny(JoinKind.SEMI, any, null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any
           && any.kind() == Term.Subquery.Kind.ANY
@@ -113,6 +117,24 @@ public final class SubqueriesToJoins {
         input = new Rel.Filter(input, condition);
       }
     }
+  }
+
+  /** Tests a left join's left rows first, so that those it drops cost the join no call. */
+  private static Optional<Rel> beforeCostlyJoin(Term conjunct, Rel rel) {
+    if (rel instanceof Rel.Filter filter && !Terms.isAnchored(filter.condition())) {
+      return beforeCostlyJoin(conjunct, filter.input()).map(rows -> Rels.withInput(filter, rows));
+    }
+    if (!(rel instanceof Rel.Join join)
+        || join.kind() != JoinKind.LEFT
+        || !Rels.asksAboutPartners(join)
+        || Terms.hasCalls(conjunct)
+        || Terms.uses(conjunct, Rels.variables(join.right()))) {
+      return Optional.empty();
+    }
+    return Optional.of(ofNode(new Rel.Filter(join.left(), conjunct)))
+        .filter(Ties::isRepeatable)
+        .filter(left -> !Rels.needsItsGuard(left))
+        .map(left -> Rels.rejoin(join, left, join.right()));
   }
 
   /** Whether this is {@code x IN} a list that a model filters, and that may be read again. */
