@@ -83,7 +83,9 @@ worker lost 0.1 s after the keeper's pause ended. Inserts under a LIMIT are now 
 
 The price is that one needless repeat of each input passes during a fault. That did happen, and a kill aimed by hand
 found it: a replay of `LIMIT 4000` over a join bought the lost worker's last second of answers again, 4,194 to 4,398
-answers against a bound of 4,064.
+answers against a bound of 4,064. Since a1a3b92 the coordinator keeps those answers, and the same three kills gave 4,012
+to 4,028. A pause gave 4,068 answers to 4,008 inputs, down from 4,458. In a full run, 146 of the 185 statements whose
+calls were counted came near enough to a fault to have this excuse.
 
 ## What it cannot see
 
