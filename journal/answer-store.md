@@ -82,5 +82,19 @@ answers grow the window.) I was sure that LZ4 was the cost of a look-up, and it 
 random keys miss the cache at each level of the default skip list, and a hashed write buffer took the store's thread
 from 12.0 s to 8.2 s over 40 s of the job.
 
-On a quiet machine the final figure is 72,000 rows a second a core for 8 million rows, scanning and writing included. The
-target of 100,000 is missed. A stored answer still costs a hash, a trip to its owner with its text, and a look-up.
+That left 72,000 rows a second a core on a quiet machine. A profile gave a quarter each to the drivers, the network
+loops and RocksDB, and a tenth to the collector. CPU seconds for a second run over 8 million rows, one run each, on eight cores
+of a busy but faster machine:
+
+| change | CPU, s |
+|---|---|
+| before | 62 |
+| at most 2,048 rows wait while no answer is paid for | 59 |
+| asks carry only their key after 1,024 free answers in a row; less inlining | 55 |
+| **at most 8,192 rows**, which makes messages larger | 47 |
+| **a flat table of the latest answers in front of RocksDB** | 37 |
+
+A look-up in RocksDB took 1.4 to 1.8 us in a loop of its own, with every block cached. A clock cache, larger blocks, a
+sparser hash index and huge pages changed nothing. The flat table took most of the block cache's memory. A worker of 2 GB
+fits about 700,000 labels in it, which is this benchmark's share, so a larger store or a restarted worker gains less. On two
+workers, where it holds a quarter of the answers, all the changes together took 73 s to 43 s.

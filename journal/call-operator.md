@@ -42,6 +42,9 @@ finished its splits late and alone.
 Two changes fixed it (bfc8e43). Only answers that caused a request move a large window, and no window falls below its
 task's even share. The same run went from 93.0 s to 87.3 s, and windows stayed between 2,800 and 10,500 until the end.
 
+A replay does not need that floor. With `pack_rows = 16` it kept 45,000 rows waiting in each task, and the collector took
+a tenth of the CPU. Now the window narrows to 8,192 rows until an answer is paid for again.
+
 ## LIMIT needs no protocol
 
 The plan was for the coordinator to hand credits to workers. But a limited predicate may have only n + W x B rows open,

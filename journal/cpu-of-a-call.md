@@ -40,12 +40,46 @@ Eight JVMs each compile the same Netty, Jackson and Parquet code. 750,000 rows:
 | C2 kept away from the call path by a directive | 188 s | 40 s | 28 s |
 | `MaxInlineLevel=5`, `InlineSmallCode=800` | 175 s | 60 s | 17 s |
 
-Each would improve this benchmark. None was taken: compiling is paid once in a process's life, the first two nearly double
-the cost of each call for good, and the third changes how every SQL kernel is compiled. `bench job --warm` shows the job
-with and without that one-time cost.
+The first two nearly double the cost of each call for good, and were not taken. Inlining limits were at first refused too,
+for fear of what they would do to SQL kernels. Measuring showed that fear to be wrong. The whole job, one run each, on four
+cores of a busy machine:
+
+| JVM options | C2 | calls loop |
+|---|---|---|
+| default, over five runs | 45 to 52 s | 35 to 41 s |
+| C2's thresholds about ten times higher | 46 s | 48 s |
+| C2's thresholds a third as high | 55 s | 38 s |
+| **`MaxInlineLevel=6`, `InlineSmallCode=800`, `FreqInlineSize=120`** | 30 s | 41 s |
+| 4, 400 and 60 | 24 s | 46 s |
+
+On a quiet 32-core machine the chosen limits took C2 from 100 s to 57 s, and the calls loop from 60 s to 64 s. With
+`bench sql --scale 2 --tickets 5000000`, twice each, TPC-H went from 1.94 times DuckDB to 1.95 and 1.99, and the ticket
+scans from 1.89 and 1.93 to 1.84 and 1.88.
+
+Class data sharing and the AOT cache were not built. Loading and linking classes is 0.7% of the job's samples, and JDK 25's
+cache holds profiles but no code, so C2 would still compile every method.
+
+## Wake-ups again
+
+Counting context switches found what the flat profile hid. One run each, on eight cores of a busy machine:
+
+| change | context switches | cluster CPU |
+|---|---|---|
+| before | 905,000 and 925,000 | 152 and 150 s |
+| **One pause at a time in the call operator; asks and look-ups handed over in batches** | 531,000 | 123 s |
+| **Inlining limits** (the machine was busier for this run) | 525,000 | 130 s |
+| **Links between askers and owners run on the calls loop** | 391,000 | 113 s |
+| and messages wait 200 ms, not 100 | 362,000 | 121 s |
+| three owners instead of eight, without the last two | 300,000 | 98 s |
+
+The first was a bug. Each answer that found the operator's inbox empty started a timer, and an answer from the hot cache
+always found it so. Every wake-up thus arranged more, and the drivers handled a few rows at a time.
+
+Fewer owners gain most, since fewer JVMs compile the gateway client and each sends larger bursts. But one death would then
+idle a third of the quota, so it was not taken. Bursts of 20 ms saved nothing measurable and cost about 1% of the quota.
 
 ## Where it ended
 
-The target is missed: on a quiet machine, 257 s on new JVMs and 138 s on warm ones. What is left is spread thin over Netty's HTTP/2 codec, system
-calls, JSON and hash tables. Bursts of 20 ms or a codec of our own might close some of the gap. They were not tried, since
-two cores across the cluster limit nothing while the quota does.
+The target is missed; [the benchmarks](../docs/benchmarks.md) have the figures. Compiling is still over a third of the
+total. The rest is spread thin over Netty's HTTP/2 codec, system calls, JSON and hash tables. The machine matters as much as
+the code: the same commit took 150 s on one AMD EPYC virtual machine and 272 s on another.
