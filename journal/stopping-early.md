@@ -19,8 +19,7 @@ a sort just above it restores the order only in that case.
 ## Stopping at a group's first match
 Collecting each outer row's inner rows in an array would have made `EXISTS` an ordinary predicate, and several of them
 would then stack under one LIMIT. But one team's 10 million tickets fit no array, and that is where stopping saves most.
-So the pairs are sorted into groups and stream through a gate. The price is that a LIMIT paces only the last of several
-such subqueries.
+So the pairs are sorted into groups and stream through a gate. The price is that a LIMIT can pace only one gate.
 
 One row at a time would need 100,000 round trips for a group of 100,000 in which nothing passes. Waves of half the
 failures so far need about 28, and, unlike a sliding window, ask about the same rows on a second run. After 256 failures
@@ -48,8 +47,24 @@ notes each; the fake `ai_filter` keeps a fifth. These were the worst, and each g
 | `EXCEPT` a query with a model predicate | 30,000 | 36 |
 | a left join to aggregated answers, with `LIMIT 20` | 3,620 | 4 |
 
-Four of them still ask about far more than they need: `LEFT JOIN ... IS NULL`, two subqueries under one LIMIT, a window
-over a model predicate, and `HAVING count(*) >= 5` over one, where groups of under five rows could be skipped.
+Two of them still ask about far more than they need: a window over a model predicate, and `HAVING count(*) >= 5` over
+one, where groups of under five rows could be skipped.
+
+## Shapes that were rewritten to fit the gate
+On 10,000 tickets with three notes each, two workers, and `LIMIT 10`:
+
+| query | calls before | after |
+|---|---|---|
+| `LEFT JOIN ... IS NULL`, as an anti-join | 30,000 | 67 |
+| `LATERAL (... LIMIT 1)`, after a limited `EXISTS` | 24,374 | 53 |
+| a `LATERAL` count, with a `WHERE` on the tickets | 29,985 | 30 |
+| two `EXISTS` behind one gate | 24,331 | 85 |
+| the same, where nothing passes the first | 30,000 | 54,304 |
+
+The last row is the price of giving each row a group for each subquery: the groups do not hear of each other. So it is
+done only where the rows number 20 times the LIMIT. Two other ways were not built. Crossing the two subqueries' rows keeps
+the short circuit, but is quadratic in a skewed key and cannot say `NOT EXISTS`. Pacing one gate from another needs the
+numbering, the join and the sort between them to stream in one driver.
 
 ## What went wrong
 - Pacing an aggregate made `GROUP BY date_trunc('month', ...) LIMIT 100` take over 40 s, against 7.4 s, and saved no call.

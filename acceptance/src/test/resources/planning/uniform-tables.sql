@@ -6,3 +6,6 @@ CREATE TABLE notes (k int, g int, s text, t text);
 INSERT INTO notes SELECT n, nullif(n * 5 % 13, 4), 'note ' || n, 'ticket ' || nullif(n % 5, 0) FROM generate_series(3, 20) n;
 CREATE TABLE teams (k int, g int, s text, t text);
 INSERT INTO teams VALUES (1, 2, 'bug', 'core'), (2, 2, 'billing', NULL), (4, NULL, NULL, 'field'), (6, 30, 'bug', 'web');
+-- Far more rows than any LIMIT takes, each of them twice.
+CREATE TABLE many (k int, g int, s text, t text);
+INSERT INTO many SELECT n % 23, nullif(n % 7, 0), 'item ' || n % 31, 'subject ' || nullif(n % 11, 0) FROM generate_series(1, 150) n, generate_series(1, 2) twice;

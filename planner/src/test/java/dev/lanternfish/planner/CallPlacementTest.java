@@ -108,7 +108,11 @@ class CallPlacementTest {
     assertThat(explain(sql + " LIMIT 5"))
         .contains("FirstMatch paced by the LIMIT")
         .doesNotContain("whatever the LIMIT");
-    assertThat(explain(sql + " AND " + exists.formatted("solved?") + " LIMIT 5"))
+    String both = sql + " AND " + exists.formatted("solved?");
+    assertThat(explain(both + " LIMIT 5"))
+        .containsOnlyOnce("paced by the LIMIT")
+        .doesNotContain("whatever the LIMIT");
+    assertThat(explain(both + " LIMIT 10000000"))
         .containsOnlyOnce("paced by the LIMIT")
         .containsOnlyOnce("every qualifying group is asked");
   }

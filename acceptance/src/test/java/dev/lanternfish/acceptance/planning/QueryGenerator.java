@@ -100,6 +100,34 @@ final class QueryGenerator {
         false);
   }
 
+  /** A small LIMIT over several EXISTS with model predicates, on a table with repeated rows. */
+  Generated nextWithSearches() {
+    Source rows = new Source("many", "many", false, false);
+    List<Source> scope = List.of(rows);
+    List<String> conditions = new ArrayList<>(List.of(pick("true", "true", condition(1, scope))));
+    for (int searches = 2 + random.nextInt(2); searches > 0; searches--) {
+      Source other = source(random.nextInt(2), List.of());
+      conditions.add(
+          "%s EXISTS (SELECT FROM %s WHERE %s = %s AND %s)"
+              .formatted(
+                  pick("", "NOT"),
+                  other.sql,
+                  number(List.of(other)),
+                  number(scope),
+                  call("ai_filter(%s, 'urgent?')", 1, List.of(other, rows))));
+    }
+    boolean ordered = random.nextInt(4) > 0;
+    return new Generated(
+        "SELECT %s FROM many WHERE %s%s%s"
+            .formatted(
+                ordered ? "*, " + text(1, scope) : "1",
+                String.join(" AND ", conditions),
+                ordered ? " ORDER BY " + pick("1, 2, 3, 4", "3 DESC, 4, 2 NULLS FIRST, 1") : "",
+                limit(true)),
+        ordered,
+        false);
+  }
+
   private String earlyStop(Source rows) {
     List<Source> scope = List.of(rows);
     Source other = source(random.nextInt(2), List.of());

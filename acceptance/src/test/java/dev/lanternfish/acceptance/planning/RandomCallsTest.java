@@ -59,6 +59,11 @@ class RandomCallsTest {
     return seeds(QueryGenerator::nextOverPartners);
   }
 
+  @TestFactory
+  Stream<DynamicTest> searchingTogetherLosesNoRow() {
+    return seeds(QueryGenerator::nextWithSearches);
+  }
+
   private static Stream<DynamicTest> seeds(
       Function<QueryGenerator, QueryGenerator.Generated> kind) {
     return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -12,16 +10,12 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.subquery.DomainJoin;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -42,20 +36,20 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
     if (join.kind().putsOutPairs() || conjuncts.stream().anyMatch(this::nullMatters)) {
       return left.over(asSubquery(conjuncts, false));
     }
-    List<Variable> linking =
-        List.copyOf(
-            Sets.intersection(
-                Terms.variables(conjuncts.stream().filter(this::usesRight).toList()),
-                Rels.variables(join.left())));
-    if (linking.isEmpty()) {
+    if (linking().isEmpty()) {
       return left.over(unlinked(conjuncts));
     }
-    CostlyConditions conditions = CostlyConditions.of(conjuncts);
     boolean betterByRow =
         demand.limited() || !left.predicates().isEmpty() || Rels.hasCalls(join.left());
-    return !canRereadLeft() || (betterByRow && canList(conditions, linking))
-        ? rowByRow(left, conditions, linking)
+    return !canRereadLeft() || (betterByRow && canList())
+        ? rowByRow(left, CostlyConditions.of(conjuncts))
         : left.over(asSubquery(conjuncts, true));
+  }
+
+  /** The left variables that the condition compares with the right side. */
+  List<Variable> linking() {
+    List<Term> links = Logic.conjuncts(join.condition()).stream().filter(this::usesRight).toList();
+    return List.copyOf(Sets.intersection(Terms.variables(links), Rels.variables(join.left())));
   }
 
   private boolean usesRight(Term conjunct) {
@@ -86,50 +80,38 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
     return join.kind() == JoinKind.MARK && !Logic.isTwoValued(conjunct);
   }
 
-  private boolean canList(CostlyConditions conditions, List<Variable> linking) {
+  /** Whether it is affordable to list the pairs of each left row. */
+  boolean canList() {
+    CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(join.condition()));
     Estimate left = estimator.of(join.left());
     Rel pairs =
         new Rel.Join(JoinKind.INNER, join.left(), join.right(), Logic.and(conditions.cheap()));
     return estimator.of(pairs).rows() <= FEW_PAIRS
-        || left.rows() <= left.distinct(List.copyOf(linking)) * MAX_REPEATS;
+        || left.rows() <= left.distinct(List.copyOf(linking())) * MAX_REPEATS;
   }
 
   /**
    * Makes each left row a group of its pairs, so the rows stream and a LIMIT can stop them. A left
    * row's own model predicates are asked first, since they take one call.
    */
-  private Deferred rowByRow(Deferred left, CostlyConditions conditions, List<Variable> linking) {
-    // The groups' keys are the variables that nodes above know, so the rows get new ones.
-    Map<Variable, Variable> renamed = new HashMap<>();
-    Rel rows = Rels.copy(join.left(), renamed);
-    List<Assignment> keys = new ArrayList<>();
-    Sets.union(new LinkedHashSet<>(linking), Rels.variables(join.left()))
-        .forEach(
-            variable -> keys.add(new Assignment(variable, requireNonNull(renamed.get(variable)))));
-    Variable copy = new Variable("copy", SqlType.BIGINT);
-    Rel numbered =
-        RowNumbers.add(
-            rows,
-            keys.stream().limit(linking.size()).map(Assignment::value).toList(),
-            List.of(),
-            copy);
-    keys.add(new Assignment(copy.fresh(), copy));
-
+  private Deferred rowByRow(Deferred left, CostlyConditions conditions) {
+    KeyedRows rows = KeyedRows.of(join.left(), linking());
     boolean semi = join.kind() == JoinKind.SEMI;
     Assignment present = Assignment.of("present", Logic.TRUE);
     Rel pairs =
         new Rel.Join(
             semi ? JoinKind.INNER : JoinKind.LEFT,
-            numbered,
+            rows.rel(),
             semi ? join.right() : new Rel.Compute(join.right(), List.of(present)),
-            Terms.substitute(Logic.and(conditions.cheap()), renamed));
+            Terms.substitute(Logic.and(conditions.cheap()), rows.renamed()));
     List<Term> tests = new ArrayList<>(semi ? List.of() : List.of(present.variable()));
     tests.addAll(left.predicates());
     tests.addAll(conditions.costly());
     Variable found =
         Objects.requireNonNullElseGet(join.mark(), () -> new Variable("found", SqlType.BOOLEAN));
     Rel tested =
-        GatedCalls.anyPasses(pairs, keys, Terms.substitute(Logic.and(tests), renamed), found);
+        GatedCalls.anyPasses(
+            pairs, rows.keys(), Terms.substitute(Logic.and(tests), rows.renamed()), found);
     return switch (join.kind()) {
       case SEMI -> new Deferred(new Rel.Filter(tested, found), left.values(), List.of());
       case ANTI -> left.over(new Rel.Filter(tested, Logic.not(found)));

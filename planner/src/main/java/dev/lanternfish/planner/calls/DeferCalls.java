@@ -52,13 +52,9 @@ public final class DeferCalls {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
       case Rel.Join join ->
-          new DeferThroughJoin(
-                  join,
-                  defer(join.left(), demand.shared()),
-                  defer(join.right(), demand.shared()),
-                  demand,
-                  estimator)
-              .apply();
+          new SearchTogether(side -> defer(side, demand.shared()), estimator)
+              .apply(join, demand)
+              .orElseGet(() -> throughJoin(join, demand));
       case Rel.SetOperation union ->
           DeferThroughUnion.apply(
               union,
@@ -70,6 +66,12 @@ public final class DeferCalls {
         yield through(Rels.mapTerms(unary, input::inline), input, demand);
       }
     };
+  }
+
+  private Deferred throughJoin(Rel.Join join, Demand demand) {
+    Deferred left = defer(join.left(), demand.shared());
+    Deferred right = defer(join.right(), demand.shared());
+    return new DeferThroughJoin(join, left, right, demand, estimator).apply();
   }
 
   private Deferred through(Rel node, Deferred input, Demand demand) {

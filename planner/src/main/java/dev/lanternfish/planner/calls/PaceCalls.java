@@ -142,12 +142,8 @@ public final class PaceCalls {
   /** Sorts the rows into their groups, if the LIMIT is expected to leave out most of those. */
   private Optional<Paced> throughGroups(Rel.Aggregate aggregate, List<Ordering> order) {
     List<Ordering> ofGroups = known(aggregate.input(), substitute(order, aggregate.keys()));
-    Estimate input = estimator.of(aggregate.input());
-    List<Term> counted =
-        aggregate.keyValues().stream()
-            .filter(key -> input.of(key).basis() != Estimate.Basis.GUESS)
-            .toList();
-    if (ofGroups.size() < order.size() || input.distinct(counted) / 2 < limit.rowsRead()) {
+    double groups = estimator.of(aggregate.input()).knownDistinct(aggregate.keyValues());
+    if (ofGroups.size() < order.size() || groups / 2 < limit.rowsRead()) {
       return Optional.empty();
     }
     List<Ordering> ofRows =

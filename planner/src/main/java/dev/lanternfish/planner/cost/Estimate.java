@@ -112,6 +112,11 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
     return Math.min(rows, byTable.values().stream().reduce(1.0, (a, b) -> a * b));
   }
 
+  /** The same, of only those terms that statistics describe. */
+  public double knownDistinct(List<Term> terms) {
+    return distinct(terms.stream().filter(term -> of(term).basis() != Basis.GUESS).toList());
+  }
+
   Estimate withRows(double newRows) {
     return new Estimate(newRows, columns);
   }
