@@ -54,7 +54,7 @@ public final class PlannedQuery {
   public List<String> explainAnalyze(
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
     return Stream.concat(
-            text.lines(rowsByNode).stream(), new CallReport(sites, Map.of()).measured(callsBySite).stream())
+            text.lines(rowsByNode).stream(), report.get().measured(callsBySite).stream())
         .toList();
   }
 }
