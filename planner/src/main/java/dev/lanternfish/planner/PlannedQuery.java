@@ -49,12 +49,13 @@ public final class PlannedQuery {
 
   /**
    * Takes the rows that each node has put out by fragment, and then by position among its root's
-   * descendants.
+   * descendants. It reads no sample, since every statement's record holds these lines.
    */
   public List<String> explainAnalyze(
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite) {
     return Stream.concat(
-            text.lines(rowsByNode).stream(), report.get().measured(callsBySite).stream())
+            text.lines(rowsByNode).stream(),
+            new CallReport(sites, Map.of()).measured(callsBySite).stream())
         .toList();
   }
 }

@@ -171,6 +171,17 @@ class CallPlacementTest {
             e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
   }
 
+  /** Every statement's reply waits for its record. */
+  @Test
+  void onlyExplainReadsASample() {
+    int before = Quillfield.SAMPLES.get();
+    PlannedQuery job = Quillfield.plan(JOB, false, Long.MAX_VALUE);
+    job.explainAnalyze(List.of(), Map.of());
+    assertThat(Quillfield.SAMPLES).hasValue(before);
+    job.explain();
+    assertThat(Quillfield.SAMPLES).hasValueGreaterThan(before);
+  }
+
   @Test
   void explainAnalyzeGivesTheFiguresOfEachSite() {
     List<String> lines =

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ import java.util.stream.Stream;
  * it.
  */
 final class Quillfield implements CatalogView, Planner.Environment {
+  static final AtomicInteger SAMPLES = new AtomicInteger();
   static final StatementContext CONTEXT =
       new StatementContext(
           "q",
@@ -137,6 +139,7 @@ final class Quillfield implements CatalogView, Planner.Environment {
 
   @Override
   public double sample(Scan scan, Consumer<SourcePage> rows) {
+    SAMPLES.incrementAndGet();
     return Double.NaN;
   }
 
