@@ -65,6 +65,8 @@ const usage = [number("Calls", "calls"), number("Tokens in", "input_tokens"), nu
 
 async function refresh() {
   const view = await call("overview");
+  // Replacing a button while it is pressed would lose the click.
+  if (find("main button:active")) return;
   show("#problem");
   show("#gateways", ...gatewaySections(view.gateways));
   show("#jobs", workTable(records(view.jobs), [["Name", (row) => row.name]], (row) => call("cancel-job", { id: row.name }), "No jobs."));
