@@ -110,3 +110,11 @@ dropped as late. PostgreSQL has the same race, but there a lost cancel costs no 
 Looking for unread bytes would not work through TLS. Instead a cancel that finds its session idle now waits about a second
 for a statement to begin. Drivers wait for the cancel's connection to close before they send another statement, so the
 price is that a cancel which really is late holds its client for that second. A longer overtaking still loses the cancel.
+
+## A second look at the LIMIT rule
+
+The new rule was reviewed apart from its making. The old one was wrong: in both failing records the first request came within
+45 ms of the freeze, and the second 4 to 5 s later. But the new one is not as strict as the record allows, since 86% to 88% of
+the counted statements lie near enough to a fault to be excused. Three things would tighten it: no slack for an unhedged select
+list that met no fault, overlap judged by a statement's first and last request, and real fault times on separate machines.
+They are not in the check. The four records at e9ee82a were put through them, and through the old bound, and passed.
