@@ -16,5 +16,7 @@ SELECT '"a"'::jsonb::int
 SELECT jsonb_array_length('{}')
 SELECT json_build_object('a')
 SELECT json_build_object(NULL, 1)
+SELECT jsonb_build_object(NULL, 1)
+SELECT jsonb_object('{NULL,1}')
 SELECT '1'::json = '1'::json
 SELECT j FROM unnest(ARRAY['null', '[]', '[[]]', '[1]', '{}', '"a"', '1', 'true']::jsonb[]) AS j ORDER BY j

@@ -32,7 +32,7 @@ final class JsonBuilding {
                       .mapToObj(i -> toJson(row, i))
                       .collect(Collectors.joining(", ", "[", "]")))
           .seesNulls();
-      add(library, type, "J_build_object(any?...)", JsonBuilding::object).seesNulls();
+      add(library, type, "J_build_object(any?...)", row -> object(row, type)).seesNulls();
       add(library, type, "J_object(text[], text[]?)", JsonBuilding::fromTexts);
     }
 
@@ -51,14 +51,14 @@ final class JsonBuilding {
     return JsonValues.toJson(row.nullable(index), row.type(index), row.zone());
   }
 
-  private static String object(Row row) {
+  private static String object(Row row, String type) {
     if (row.count() % 2 != 0) {
       throw Errors.invalidParameter("argument list must have even number of elements");
     }
     return IntStream.range(0, row.count() / 2)
         .mapToObj(
             i ->
-                JsonValues.toKey(row.nullable(2 * i), row.type(2 * i), row.zone())
+                JsonValues.toKey(type, row.nullable(2 * i), row.type(2 * i), row.zone())
                     + " : "
                     + toJson(row, 2 * i + 1))
         .collect(Collectors.joining(", ", "{", "}"));

@@ -34,6 +34,14 @@ public final class JsonValues {
     };
   }
 
+  /** A key for a function of json or of jsonb, whose errors for NULL differ in PostgreSQL. */
+  public static String toKey(String function, @Nullable Object value, SqlType type, ZoneId zone) {
+    if (value == null && function.startsWith("jsonb")) {
+      throw Errors.invalidParameter("key must not be null");
+    }
+    return toKey(value, type, zone);
+  }
+
   /** An object's key, in quotes. */
   public static String toKey(@Nullable Object value, SqlType type, ZoneId zone) {
     if (value == null) {
