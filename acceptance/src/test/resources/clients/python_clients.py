@@ -1,10 +1,13 @@
 """Uses a cluster through each Python client. The argument names the client; PG* variables say where."""
 
 import asyncio
+import contextlib
 import datetime
 import decimal
 import os
+import shutil
 import sys
+import tempfile
 import uuid
 
 ROW = (
@@ -100,6 +103,45 @@ def use_pandas():
         assert "public" in inspector.get_schema_names()
         check([str(column["type"]) for column in inspector.get_columns("by_pandas")],
               ["BIGINT", "DOUBLE PRECISION", "TEXT", "TIMESTAMP"])
+
+
+def use_pyiceberg():
+    """An external table, and views of it, while another engine changes its columns."""
+    import psycopg
+    import pyarrow
+    from pyiceberg.catalog.sql import SqlCatalog
+    from pyiceberg.types import StringType
+
+    with tempfile.TemporaryDirectory() as folder, psycopg.connect(autocommit=True) as connection:
+
+        def rows(sql):
+            return connection.execute(sql).fetchall()
+
+        def columns():
+            return rows("""SELECT string_agg(column_name, ' ' ORDER BY ordinal_position)
+                           FROM information_schema.columns WHERE table_name = 'lake'""")[0][0]
+
+        catalog = SqlCatalog("other", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+        catalog.create_namespace("theirs")
+        data = pyarrow.table({"a": [1], "b": [2], "c": [3]})
+        table = catalog.create_table("theirs.t", data.schema, location=f"file://{folder}/t")
+        table.append(data)
+        connection.execute(f"""CREATE TABLE lake () WITH (external_location = '{folder}/t');
+                               CREATE VIEW lake_a AS SELECT a FROM lake;
+                               CREATE VIEW lake_b AS SELECT q FROM lake AS l (p, q)""")
+        with table.update_schema() as change:
+            change.delete_column("a").add_column("d", StringType()).move_first("c")
+        check(columns(), "c b d")
+        check(rows("SELECT * FROM lake"), [(3, 2, None)])
+        with table.update_schema() as change:
+            change.move_first("b")
+        check(rows("SELECT * FROM lake_b"), [(2,)])
+        with contextlib.suppress(psycopg.errors.UndefinedColumn):
+            check(rows("SELECT * FROM lake_a"), "an error")
+
+        shutil.rmtree(f"{folder}/t")
+        check(columns(), "a b c")
+        connection.execute("DROP TABLE lake CASCADE")
 
 
 def use_dbt_statements():

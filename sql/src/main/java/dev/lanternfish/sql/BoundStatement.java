@@ -4,6 +4,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -12,9 +13,9 @@ public sealed interface BoundStatement {
   /**
    * A query, or the query of CREATE TABLE AS.
    *
-   * @param relations the tables and views that the query itself names
+   * @param columnsUsed by table or view, the columns that the query's own text refers to
    */
-  record Rows(Query query, List<Column> columns, Set<QualifiedName> relations)
+  record Rows(Query query, List<Column> columns, Map<QualifiedName, Set<String>> columnsUsed)
       implements BoundStatement {}
 
   /** New rows for a table. They have all its columns, in order and in its types. */

@@ -9,7 +9,12 @@ import java.util.List;
 public sealed interface Relation {
   QualifiedName name();
 
-  /** {@code columns} match those of {@code source}. Only a {@link ScanSource.Table} is writable. */
+  /**
+   * Only a {@link ScanSource.Table} is writable.
+   *
+   * @param columns those of {@code source}. Inside a view they are found there by name, and one
+   *     that has been dropped only holds its place.
+   */
   record Table(QualifiedName name, List<ColumnDefinition> columns, ScanSource source)
       implements Relation {}
 

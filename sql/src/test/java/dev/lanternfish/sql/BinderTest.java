@@ -136,9 +136,9 @@ class BinderTest {
   }
 
   @Test
-  void reportsTheRelationsThatTheQueryItselfNames() {
-    assertThat(rows("SELECT 1 FROM open_tickets, notes").relations())
-        .hasToString("[public.open_tickets, public.notes]");
+  void reportsTheColumnsThatTheQueryItselfUses() {
+    assertThat(rows("SELECT number FROM open_tickets, notes").columnsUsed())
+        .hasToString("{public.open_tickets=[number], public.notes=[]}");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -24,15 +25,19 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A node's access to the rows of tables and files. Thread-safe; methods block. */
 public final class Storage implements Scanner, AutoCloseable {
+  private static final Duration EXTERNAL_PATIENCE = Duration.ofSeconds(2);
+
   private final WatchedStore store;
   private final Locations locations;
   private final MetadataFiles metadata;
   private final TableScanner tableScanner;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
+  private final ExternalColumns externalColumns;
 
   /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
   public Storage(ObjectStore store, S3Settings s3) {
@@ -44,6 +49,9 @@ public final class Storage implements Scanner, AutoCloseable {
     tableScanner = new TableScanner(metadata, parquet, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
+    externalColumns =
+        new ExternalColumns(
+            path -> ExternalTables.open(locations, metadata, path).columns(), EXTERNAL_PATIENCE);
   }
 
   @Override
@@ -83,6 +91,11 @@ public final class Storage implements Scanner, AutoCloseable {
       }
       default -> throw SqlException.unsupported("read_" + format);
     };
+  }
+
+  /** The columns of another engine's Iceberg table, unless they cannot be read promptly. */
+  public Optional<List<Column>> icebergColumns(String path) {
+    return externalColumns.find(path);
   }
 
   /** Opens a file on this node or on S3, for COPY FROM. */

@@ -145,6 +145,11 @@ public final class Transaction implements AutoCloseable {
     setColumn(name, position, changed, fitsAnyRow);
   }
 
+  /** Changes nothing, but conflicts with a transaction that changes the table's columns first. */
+  public void relyOnColumns(TableName name) {
+    stage(name, Tolerates.NEW_DATA, _ -> Change.NONE);
+  }
+
   public Savepoint savepoint() {
     return new Savepoint(steps.size());
   }

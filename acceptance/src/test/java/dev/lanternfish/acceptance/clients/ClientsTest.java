@@ -39,7 +39,14 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"transactions.sql", "definitions.sql", "catalogs.sql", "dbt.sql"})
+  @ValueSource(
+      strings = {
+        "transactions.sql",
+        "definitions.sql",
+        "view-columns.sql",
+        "catalogs.sql",
+        "dbt.sql"
+      })
   void psqlPrintsWhatItDoesForPostgres(String script) throws Exception {
     String[] arguments = {"-XaA", "-v", "VERBOSITY=sqlstate", "-f", Program.resource(script)};
     String expected =
@@ -183,7 +190,7 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg", "asyncpg", "pandas", "dbt_statements"})
+  @ValueSource(strings = {"psycopg", "asyncpg", "pandas", "pyiceberg", "dbt_statements"})
   void pythonClientsWork(String client) throws Exception {
     assertThat(start("python", Program.resource("python_clients.py"), client).finish(0)).isEmpty();
   }

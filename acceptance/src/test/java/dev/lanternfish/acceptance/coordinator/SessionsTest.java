@@ -241,6 +241,24 @@ class SessionsTest {
   }
 
   @Test
+  void aViewAndAConcurrentChangeOfColumnsNeverDisagree() throws Exception {
+    first.run("CREATE TABLE wide AS SELECT 1 AS a, 2 AS b, 3 AS c, 4 AS d, 5 AS e");
+    first.run("BEGIN; CREATE VIEW too_late AS SELECT b FROM wide");
+    second.run("ALTER TABLE wide DROP COLUMN a");
+    assertFails(first, "COMMIT", "40001");
+
+    first.run("BEGIN; ALTER TABLE wide DROP COLUMN b");
+    second.run("CREATE VIEW only_d AS SELECT d FROM wide");
+    first.run("COMMIT");
+    assertThat(second.number("SELECT * FROM only_d")).isEqualTo(4);
+
+    first.run("BEGIN; ALTER TABLE wide DROP COLUMN c");
+    second.run("CREATE VIEW only_c AS SELECT c FROM wide");
+    assertFails(first, "COMMIT", "2BP01");
+    assertThat(first.number("SELECT * FROM only_c")).isEqualTo(3);
+  }
+
+  @Test
   void temporaryTablesAreOneSessionsOwn() throws Exception {
     first.run("CREATE TEMPORARY TABLE scratch AS SELECT 1");
     assertFails(second, "SELECT * FROM scratch", "42P01");

@@ -12,6 +12,7 @@ import dev.lanternfish.tables.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,11 @@ public record RelationEntry(
   /** An Iceberg table in our store, whose columns and files the tables module keeps. */
   public record Stored() implements Body {}
 
-  /** An Iceberg table that another engine writes. */
+  /**
+   * An Iceberg table that another engine writes.
+   *
+   * @param columns as they were when it was defined
+   */
   public record External(String location, List<Column> columns) implements Body {}
 
   /**
@@ -51,13 +56,18 @@ public record RelationEntry(
           .flatMap(name -> catalog.get(Keyspace.RELATIONS, key(name)).stream())
           .toList();
     }
-  }
 
-  /**
-   * What a name in a view's query meant when the view was made. The view keeps that meaning when
-   * the relation or its columns are renamed, or columns are added.
-   */
-  public record Dependency(QualifiedName written, QualifiedName target, List<String> columns) {}
+    /** With a change to what it knows of one relation. */
+    public View following(QualifiedName relation, UnaryOperator<Dependency> change) {
+      return new View(
+          sql,
+          columnNames,
+          columns,
+          dependencies.stream()
+              .map(on -> on.target().equals(relation) ? change.apply(on) : on)
+              .toList());
+    }
+  }
 
   public static String key(QualifiedName name) {
     return Keyspace.path(requireNonNull(name.schema()), name.name());
@@ -82,6 +92,13 @@ public record RelationEntry(
   public boolean dependsOn(QualifiedName relation) {
     return body instanceof View view
         && view.dependencies().stream().anyMatch(used -> used.target().equals(relation));
+  }
+
+  /** Whether this is a view that uses the column now at a position of a table in our store. */
+  public boolean dependsOn(QualifiedName table, int position) {
+    return body instanceof View view
+        && view.dependencies().stream()
+            .anyMatch(used -> used.target().equals(table) && used.uses(position));
   }
 
   /** The name of what must be a table in our store. */

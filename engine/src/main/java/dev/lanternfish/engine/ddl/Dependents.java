@@ -2,14 +2,16 @@ package dev.lanternfish.engine.ddl;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
-/** Finds the views that a change to a relation would break. */
+/** Finds the views that a change to a relation would break, and keeps the others in step. */
 final class Dependents {
   private Dependents() {}
 
@@ -26,13 +28,28 @@ final class Dependents {
     return found.subList(1, found.size());
   }
 
-  static void requireNone(Draft catalog, RelationEntry relation, String action) {
-    List<RelationEntry> views = of(catalog, relation);
+  /** The views whose own queries use the column at a position. */
+  static List<RelationEntry> ofColumn(Draft catalog, RelationEntry table, int position) {
+    return catalog.list(Keyspace.RELATIONS).stream()
+        .filter(view -> view.dependsOn(table.qualifiedName(), position))
+        .toList();
+  }
+
+  static void requireNone(List<RelationEntry> views, SqlState state, String action) {
     if (!views.isEmpty()) {
       throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot %s %s because view %s depends on it"
-              .formatted(action, relation.name(), views.getFirst().name()));
+          state,
+          "cannot %s because view %s depends on it".formatted(action, views.getFirst().name()));
+    }
+  }
+
+  /** Tells the views that name a relation of a change to it. */
+  static void update(Draft catalog, RelationEntry relation, UnaryOperator<Dependency> change) {
+    QualifiedName name = relation.qualifiedName();
+    for (RelationEntry other : catalog.list(Keyspace.RELATIONS)) {
+      if (other.dependsOn(name) && other.body() instanceof RelationEntry.View view) {
+        catalog.put(Keyspace.RELATIONS, other.key(), other.withBody(view.following(name, change)));
+      }
     }
   }
 }

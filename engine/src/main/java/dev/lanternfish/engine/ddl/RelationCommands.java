@@ -131,6 +131,12 @@ public final class RelationCommands {
     announceCascade(drop(scope.transaction(), relations, drop.cascade()));
   }
 
+  /** Drops views, and those that read them, since something that they use is dropped. */
+  void cascadeTo(List<RelationEntry> views) {
+    announceCascade(views);
+    announceCascade(drop(scope.transaction(), views, true));
+  }
+
   void announceCascade(List<RelationEntry> views) {
     views.forEach(view -> scope.caller().notice(Notice.of("drop cascades to view " + view.name())));
   }
@@ -155,7 +161,11 @@ public final class RelationCommands {
           all.forEach(
               relation -> catalog.remove(Keyspace.RELATIONS, catalog.latest(relation).key()));
           all.forEach(
-              relation -> Dependents.requireNone(catalog, relation, "drop " + relation.kind()));
+              relation ->
+                  Dependents.requireNone(
+                      Dependents.of(catalog, relation),
+                      SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                      "drop " + relation.kind() + " " + relation.name()));
         });
     for (RelationEntry relation : all) {
       if (relation.body() instanceof RelationEntry.Stored) {

@@ -57,7 +57,7 @@ public final class SchemaCommands {
               if (alter.kind() == RelationKind.VIEW) {
                 RelationCommands.requireKind(relation, RelationKind.VIEW);
               }
-              alter.alterations().forEach(new TableAlterations(scope, relation)::apply);
+              new TableAlterations(scope, relation).applyAll(alter.alterations());
             });
   }
 

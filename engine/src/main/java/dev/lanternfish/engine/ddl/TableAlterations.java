@@ -4,14 +4,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.RelationEntry.Dependency;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableColumn;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -39,7 +39,25 @@ public final class TableAlterations {
     return new TableColumn(column.name(), column.type(), column.notNull(), column.defaultSql());
   }
 
-  void apply(Alteration alteration) {
+  void applyAll(List<Alteration> alterations) {
+    alterations.stream()
+        .sorted(Comparator.comparingInt(TableAlterations::pass))
+        .forEach(this::apply);
+  }
+
+  /** PostgreSQL takes the actions of one statement in this order, however they are written. */
+  private static int pass(Alteration alteration) {
+    return switch (alteration) {
+      case Alteration.DropColumn _ -> 0;
+      case Alteration.SetDefault set when set.defaultSql() == null -> 0;
+      case Alteration.SetNotNull set when !set.notNull() -> 0;
+      case Alteration.SetColumnType _ -> 1;
+      case Alteration.AddColumn _ -> 2;
+      default -> 3;
+    };
+  }
+
+  private void apply(Alteration alteration) {
     switch (alteration) {
       case Alteration.Rename rename -> rename(rename.newName());
       case Alteration.SetOwner set -> setOwner(set.owner());
@@ -74,37 +92,16 @@ public final class TableAlterations {
   }
 
   private void rename(String newName) {
-    QualifiedName from = relation.qualifiedName();
     RelationEntry renamed = relation.withName(newName);
     scope.change(
         catalog -> {
           RelationCommands.add(catalog, catalog.latest(relation).withName(newName));
           catalog.remove(Keyspace.RELATIONS, relation.key());
-          for (RelationEntry other : catalog.list(Keyspace.RELATIONS)) {
-            if (other.dependsOn(from) && other.body() instanceof RelationEntry.View view) {
-              catalog.put(
-                  Keyspace.RELATIONS,
-                  other.key(),
-                  other.withBody(follow(view, from, renamed.qualifiedName())));
-            }
-          }
+          Dependents.update(catalog, relation, on -> on.withTarget(renamed.qualifiedName()));
         });
     if (relation.body() instanceof RelationEntry.Stored) {
       scope.transaction().changeTables().rename(relation.tableName(), renamed.tableName());
     }
-  }
-
-  private static RelationEntry.View follow(
-      RelationEntry.View view, QualifiedName from, QualifiedName to) {
-    return new RelationEntry.View(
-        view.sql(),
-        view.columnNames(),
-        view.columns(),
-        view.dependencies().stream()
-            .map(
-                on ->
-                    on.target().equals(from) ? new Dependency(on.written(), to, on.columns()) : on)
-            .toList());
   }
 
   /** A view runs with its owner's privileges, so it cannot be handed to just anyone. */
@@ -140,16 +137,27 @@ public final class TableAlterations {
         () -> missingColumn(drop.name(), relation.name()))) {
       return;
     }
-    String name = column(table(), drop.name()).name();
-    requireNoViews("drop a column of");
+    String name = drop.name();
+    int position = position(name);
+    // Staged first, so that a concurrent change which has moved the column fails as a conflict.
     scope.transaction().changeTables().dropColumn(relation.tableName(), name);
+    if (drop.cascade()) {
+      new RelationCommands(scope)
+          .cascadeTo(Dependents.ofColumn(scope.catalog(), relation, position));
+    }
+    requireUnused(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop column " + name);
+    scope.change(catalog -> Dependents.update(catalog, relation, on -> on.withDropped(position)));
     scope.changeRelation(relation, entry -> entry.withComment(name, null));
   }
 
   private void setType(Alteration.SetColumnType set) {
     Table before = table();
+    scope.transaction().changeTables().relyOnColumns(before.name());
+    requireUnused(
+        position(set.name()),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "alter the type of column " + set.name());
     if (!column(before, set.name()).type().equals(set.type())) {
-      requireNoViews("change a column's type in");
       alterColumn(
           set.name(), c -> new ColumnDefinition(c.name(), set.type(), c.notNull(), c.defaultSql()));
       new TableRewrites(scope).rewriteAll(before, table());
@@ -168,8 +176,18 @@ public final class TableAlterations {
             relation.tableName(), name, stored(new Queries(scope).binder().settleDefault(changed)));
   }
 
-  private void requireNoViews(String action) {
-    scope.change(catalog -> Dependents.requireNone(catalog, relation, action));
+  private void requireUnused(int position, SqlState state, String action) {
+    scope.change(
+        catalog ->
+            Dependents.requireNone(
+                Dependents.ofColumn(catalog, relation, position),
+                state,
+                action + " of table " + relation.name()));
+  }
+
+  private int position(String name) {
+    Table table = table();
+    return table.columns().indexOf(column(table, name));
   }
 
   private Table table() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Creates and replaces views. */
 final class ViewCommands {
@@ -34,11 +35,16 @@ final class ViewCommands {
             new Queries(scope).binder().settleView(create.query().sql()),
             create.columnNames(),
             renamed(bound.columns(), create.columnNames()),
-            catalog.dependencies());
+            catalog.dependencies().stream()
+                .map(on -> on.usingOnly(bound.columnsUsed().getOrDefault(on.target(), Set.of())))
+                .toList());
     List<RelationEntry> used = view.reads(scope.catalog());
     boolean temporary = create.temporary() || used.stream().anyMatch(RelationEntry::temporary);
     QualifiedName name = scope.names().forCreation(create.name(), temporary);
     scope.change(latest -> used.forEach(latest::latest));
+    used.stream()
+        .filter(relation -> relation.body() instanceof RelationEntry.Stored)
+        .forEach(table -> scope.transaction().changeTables().relyOnColumns(table.tableName()));
     Optional<RelationEntry> old = scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(name));
     if (create.orReplace() && old.isPresent()) {
       replace(old.get(), view);

@@ -2,17 +2,19 @@ package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.RelationEntry.Dependency;
 import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.engine.system.CatalogFunctions;
@@ -25,6 +27,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,13 +74,13 @@ public final class StatementCatalog implements CatalogView {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
-          .map(dependency -> withColumns(relationAt(dependency.target()), dependency.columns()))
+          .map(this::asSeenByView)
           // The catalog functions that the view calls may read other tables than they did then.
           .or(() -> BuiltInTables.find(name).map(_ -> relationAt(name)));
     }
     Optional<Relation> found = scope.names().resolve(name).map(this::relationAt);
     found.ifPresent(
-        relation -> used.add(new Dependency(name, relation.name(), columnNames(relation))));
+        relation -> used.add(Dependency.on(name, relation.name(), columnNames(relation))));
     return found;
   }
 
@@ -91,11 +94,17 @@ public final class StatementCatalog implements CatalogView {
         table.source());
   }
 
-  /** A relation's columns. Those of an external table are as they were when it was defined. */
+  /** A relation's columns. An external table that cannot be read has those it was defined with. */
   public static List<ColumnDefinition> columns(Scope scope, RelationEntry entry) {
     return switch (entry.body()) {
       case RelationEntry.Stored _ -> stored(scope.transaction().table(entry)).columns();
-      case RelationEntry.External external -> definitions(external.columns());
+      case RelationEntry.External external ->
+          definitions(
+              scope
+                  .services()
+                  .storage()
+                  .icebergColumns(external.location())
+                  .orElse(external.columns()));
       case RelationEntry.View definition -> definitions(definition.columns());
     };
   }
@@ -130,18 +139,39 @@ public final class StatementCatalog implements CatalogView {
     };
   }
 
-  /** Shows a table's first columns under the names that they had when a view was made. */
-  private static Relation withColumns(Relation relation, List<String> names) {
+  /** Shows a table with the columns that it had when a view was made. */
+  private Relation asSeenByView(Dependency dependency) {
+    Relation relation = relationAt(dependency.target());
     if (!(relation instanceof Relation.Table table
-        && table.source() instanceof ScanSource.Table source)) {
+        && table.source() instanceof ScanSource.Table now)) {
       return relation;
     }
+    // Another engine moves and drops columns without telling us, so only their names are of use.
+    ScanSource.Table source =
+        entry(table.name()).body() instanceof RelationEntry.External
+            ? now
+            : withFirstColumnsNamed(now, dependency.remaining());
+    Map<String, Column> byName = Maps.uniqueIndex(source.columns(), Column::name);
+    List<Column> columns = new ArrayList<>();
+    for (String name : dependency.columns()) {
+      if (!byName.containsKey(name) && !dependency.unused().contains(name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "a view uses column \"%s\" of table \"%s\", which no longer exists"
+                .formatted(name, table.name().name()));
+      }
+      columns.add(byName.getOrDefault(name, new Column(name, SqlType.TEXT)));
+    }
+    return new Relation.Table(table.name(), definitions(columns), source);
+  }
+
+  private static ScanSource.Table withFirstColumnsNamed(
+      ScanSource.Table source, List<String> names) {
     List<Column> columns =
         IntStream.range(0, names.size())
             .mapToObj(i -> new Column(names.get(i), source.columns().get(i).type()))
             .toList();
-    return readOnly(
-        table.name(), new ScanSource.Table(source.name(), columns, source.metadataLocation()));
+    return new ScanSource.Table(source.name(), columns, source.metadataLocation());
   }
 
   @Override

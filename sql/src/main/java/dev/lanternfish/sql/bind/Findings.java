@@ -1,19 +1,23 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What is learned and counted across one statement while it is bound. */
 final class Findings {
-  private final Set<QualifiedName> relations = new LinkedHashSet<>();
+  private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Map<Term, Integer> samples = new HashMap<>();
   private final Set<String> unsteadyCtes;
@@ -85,12 +89,28 @@ final class Findings {
     return expandsArrays;
   }
 
-  Set<QualifiedName> relations() {
-    return relations;
+  void noteRelation(QualifiedName name, List<Field> columns) {
+    relations.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(columns);
+  }
+
+  /** The columns of the noted relations that have been read. */
+  Map<QualifiedName, Set<String>> columnsUsed() {
+    return Maps.transformValues(
+        relations,
+        columns ->
+            columns.stream()
+                .filter(column -> columnsRead.contains(column.value()))
+                .map(Field::name)
+                .collect(Collectors.toSet()));
   }
 
   TimeLiterals timeLiterals() {
     return timeLiterals;
+  }
+
+  Term read(Field column) {
+    columnsRead.add(column.value());
+    return repeated(column.value());
   }
 
   Set<Term> columnsRead() {

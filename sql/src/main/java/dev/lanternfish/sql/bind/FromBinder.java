@@ -127,7 +127,7 @@ final class FromBinder {
 
   private Term usingColumn(Source side, String name, String sideName) {
     return Source.find(side.fields(), name)
-        .map(field -> outer.findings().repeated(field.value()))
+        .map(field -> outer.findings().read(field))
         .orElseThrow(
             () ->
                 new SqlException(

@@ -159,8 +159,7 @@ record Scope(
       passed.level.noteReference(false);
     }
     owner.level.noteReference(true);
-    findings().columnsRead().add(field.value());
-    Term value = findings().repeated(field.value());
+    Term value = findings().read(field);
     return owner != this && owner.clause.followsGrouping()
         ? owner.level.grouping().fromSubquery(value, owner.source)
         : value;

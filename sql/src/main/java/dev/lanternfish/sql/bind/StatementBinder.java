@@ -125,6 +125,6 @@ public final class StatementBinder {
         output.fields().stream()
             .map(field -> new Column(field.name(), field.value().type()))
             .toList();
-    return new BoundStatement.Rows(output.query(), columns, environment.findings().relations());
+    return new BoundStatement.Rows(output.query(), columns, environment.findings().columnsUsed());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -14,6 +15,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,9 +38,12 @@ final class TableBinder {
     environment.catalog().checkPrivilege(relation, Privilege.SELECT);
     Output output =
         switch (relation) {
-          case Relation.Table stored -> scan(stored.source());
+          case Relation.Table stored -> scan(stored);
           case Relation.View view -> expand(view, environment);
         };
+    if (!environment.stored()) {
+      environment.findings().noteRelation(relation.name(), output.fields());
+    }
     return Source.of(output, relation.name(), table.alias());
   }
 
@@ -70,11 +75,7 @@ final class TableBinder {
   }
 
   static Relation find(QualifiedName name, Environment environment) {
-    Relation relation = environment.catalog().relation(name).orElseThrow(() -> missing(name));
-    if (!environment.stored()) {
-      environment.findings().relations().add(relation.name());
-    }
-    return relation;
+    return environment.catalog().relation(name).orElseThrow(() -> missing(name));
   }
 
   /**
@@ -88,6 +89,16 @@ final class TableBinder {
     return inCatalog
         ? SqlException.unsupported("the catalog table \"" + name + "\"")
         : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
+  private static Output scan(Relation.Table table) {
+    Output all = scan(table.source());
+    Map<String, Field> byName = Maps.uniqueIndex(all.fields(), Field::name);
+    return new Output(
+        all.rel(),
+        table.columns().stream()
+            .map(c -> byName.getOrDefault(c.name(), new Field(c.name(), Terms.nullOf(c.type()))))
+            .toList());
   }
 
   static Output scan(ScanSource source) {

@@ -63,8 +63,8 @@ final class ColumnParser {
     if (action("drop")) {
       boolean ifExists = tokens.accept("if", "exists");
       String name = tokens.name();
-      tokens.acceptAny("cascade", "restrict");
-      return new Alteration.DropColumn(name, ifExists);
+      return new Alteration.DropColumn(
+          name, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
     if (action("alter")) {
       return alterColumn(tokens.name());

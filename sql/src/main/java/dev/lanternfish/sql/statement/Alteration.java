@@ -10,7 +10,7 @@ public sealed interface Alteration {
 
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
 
-  record DropColumn(String name, boolean ifExists) implements Alteration {}
+  record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
   record RenameColumn(String name, String newName) implements Alteration {}
 

@@ -1,0 +1,56 @@
+package dev.lanternfish.engine.catalog;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What a name in a view's query meant when the view was made. The view keeps that meaning when the
+ * relation or its columns are renamed, columns are added, or those that it does not use are
+ * dropped.
+ *
+ * @param columns the relation's columns at that time, whose names the other lists use too
+ * @param unused an entry stored without this list counts as using every column
+ * @param dropped these keep their places, since an alias list names columns by position
+ */
+public record Dependency(
+    QualifiedName written,
+    QualifiedName target,
+    List<String> columns,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unused,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> dropped) {
+  public static Dependency on(QualifiedName written, QualifiedName target, List<String> columns) {
+    return new Dependency(written, target, columns, List.of(), List.of());
+  }
+
+  /** The view's names for what are now the first columns of a table in our store. */
+  public List<String> remaining() {
+    return columns.stream().filter(column -> !dropped.contains(column)).toList();
+  }
+
+  boolean uses(int position) {
+    return nameAt(position).anyMatch(column -> !unused.contains(column));
+  }
+
+  public Dependency usingOnly(Set<String> used) {
+    List<String> others = columns.stream().filter(column -> !used.contains(column)).toList();
+    return new Dependency(written, target, columns, others, dropped);
+  }
+
+  public Dependency withTarget(QualifiedName renamed) {
+    return new Dependency(written, renamed, columns, unused, dropped);
+  }
+
+  public Dependency withDropped(int position) {
+    List<String> all = Stream.concat(dropped.stream(), nameAt(position)).toList();
+    return new Dependency(written, target, columns, unused, all);
+  }
+
+  /** None for a column that was added after the view. */
+  private Stream<String> nameAt(int position) {
+    return remaining().stream().skip(position).limit(1);
+  }
+}
