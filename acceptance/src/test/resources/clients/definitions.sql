@@ -25,6 +25,7 @@ COMMENT ON COLUMN orders.code IS 'Short';
 SELECT obj_description('orders'::regclass), col_description('sales.orders'::regclass, 3);
 SELECT 'missing'::regclass;
 SELECT to_regclass('missing'), to_regclass('Sales.Orders');
+SELECT to_regclass(current_database() || '.sales.orders'), ('"' || current_database() || '"."sales"."orders"')::regclass;
 \d orders
 \dt sales.*
 SELECT column_name, data_type, is_nullable, character_maximum_length, numeric_precision, numeric_scale, udt_name
@@ -62,6 +63,7 @@ VACUUM purchases;
 SELECT * FROM purchases ORDER BY id;
 
 CREATE TEMPORARY TABLE purchases AS SELECT 'x'::text AS id, 2 AS total UNION ALL SELECT 'y', 3;
+SELECT to_regclass('pg_temp.purchases');
 MERGE INTO sales.purchases p USING purchases n ON p.id = n.id
 WHEN MATCHED THEN UPDATE SET total = n.total WHEN NOT MATCHED THEN INSERT (id, total) VALUES (n.id, n.total);
 DELETE FROM sales.purchases WHERE id < '3';

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Finds relations by a statement's search path, and decides where new ones go. */
 public final class Names {
-  private static final String TEMPORARY_ALIAS = "pg_temp";
+  public static final String TEMPORARY_ALIAS = "pg_temp";
 
   private final Scope scope;
 

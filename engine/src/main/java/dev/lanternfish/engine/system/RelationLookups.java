@@ -1,7 +1,9 @@
 package dev.lanternfish.engine.system;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +17,12 @@ final class RelationLookups {
     List<String> spellings() {
       List<String> names = spellingsOf(relation.simpleName());
       List<String> all = new ArrayList<>(visible ? names : List.of());
-      spellingsOf(relation.schema())
-          .forEach(schema -> names.forEach(name -> all.add(schema + "." + name)));
+      List<String> qualified = qualify(relation.schema(), names);
+      all.addAll(qualified);
+      all.addAll(qualify(QualifiedName.DATABASE, qualified));
+      if (relation.isTemporary()) {
+        all.addAll(qualify(Names.TEMPORARY_ALIAS, names));
+      }
       all.add(Integer.toString(relation.oid()));
       return all;
     }
@@ -56,6 +62,12 @@ final class RelationLookups {
         .flatMap(
             named ->
                 named.spellings().stream().map(text -> Map.entry(text, named.relation().oid())))
+        .toList();
+  }
+
+  private static List<String> qualify(String qualifier, List<String> names) {
+    return spellingsOf(qualifier).stream()
+        .flatMap(prefix -> names.stream().map(name -> prefix + "." + name))
         .toList();
   }
 
