@@ -73,6 +73,15 @@ embedding; it looks that type up with two nested recursive queries, so the binde
 dbt reads those two to learn which views a `DROP ... CASCADE` takes with it. A catalog may be empty only if what it
 lists cannot exist here.
 
+A view is stored as text, with the names that its tables' columns had, and finds them by position so that it follows
+renames. To let unused columns be dropped, the binder reports which ones the text uses, and the view stores that. Binding
+each view again at `ALTER TABLE` would store nothing, but the check must also run at the commit, on views that others
+have made meanwhile. A dropped column keeps its place in the view's list, since `FROM t AS x (p, q, r)` counts columns.
+The guess that positions cannot move under a view was wrong twice: by a concurrent drop, and in an external table.
+
+Imitating dbt's statements passed, but the real dbt-core found a wrong answer: it writes every name with the database,
+and `to_regclass` gave NULL for such a name.
+
 Running the same psql scripts on PostgreSQL found one wrong answer: `SET TIME ZONE -3` counted west where PostgreSQL
 counts east.
 

@@ -49,7 +49,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** A program from scripts/install-test-tools, such as psql, minio or python. */
   public static Path tool(String name) {
-    return Path.of(System.getProperty("user.home"), ".cache/lanternfish/tools/bin", name);
+    return tool("tools", name);
+  }
+
+  /** A program from another of that script's environments. */
+  public static Path tool(String environment, String name) {
+    return Path.of(System.getProperty("user.home"), ".cache/lanternfish", environment, "bin", name);
   }
 
   /** Defines gateway main, chat model small and embedding model vectors. */

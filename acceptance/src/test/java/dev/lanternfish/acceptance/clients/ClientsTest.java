@@ -190,7 +190,7 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg", "asyncpg", "pandas", "pyiceberg", "dbt_statements"})
+  @ValueSource(strings = {"psycopg", "asyncpg", "pandas", "pyiceberg"})
   void pythonClientsWork(String client) throws Exception {
     assertThat(start("python", Program.resource("python_clients.py"), client).finish(0)).isEmpty();
   }

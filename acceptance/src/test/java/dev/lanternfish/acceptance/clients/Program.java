@@ -14,9 +14,14 @@ import java.util.Map;
 record Program(Process process, Path output) {
   static Program start(Path dir, Map<String, String> environment, String tool, String... arguments)
       throws IOException {
-    Path output = Files.createTempFile(dir, tool, ".out");
+    return start(dir, environment, TestCluster.tool(tool), arguments);
+  }
+
+  static Program start(Path dir, Map<String, String> environment, Path tool, String... arguments)
+      throws IOException {
+    Path output = Files.createTempFile(dir, tool.getFileName().toString(), ".out");
     var builder =
-        new ProcessBuilder(Lists.asList(TestCluster.tool(tool).toString(), arguments))
+        new ProcessBuilder(Lists.asList(tool.toString(), arguments))
             .redirectErrorStream(true)
             .redirectOutput(output.toFile());
     builder.environment().putAll(environment);

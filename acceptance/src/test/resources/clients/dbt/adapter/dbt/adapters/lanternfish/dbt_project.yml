@@ -1,0 +1,2 @@
+name: dbt_lanternfish
+config-version: 2

@@ -1,0 +1,1 @@
+SELECT id, summary FROM {{ ref('summaries') }} WHERE status = 'open'
