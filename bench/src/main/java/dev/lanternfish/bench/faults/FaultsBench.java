@@ -59,12 +59,19 @@ public final class FaultsBench implements Callable<Integer> {
       description = "With --connect, how long the load runs. Undo every fault before then.")
   int seconds = 300;
 
+  @Option(
+      names = "--fault-times",
+      description =
+          "With --connect, a file that is read when the load ends. Each line has a fault's start and end, in Unix seconds on the gateway's clock.")
+  @Nullable Path faultTimes;
+
   @Option(names = "--record", description = "A directory for the record and the local nodes' logs.")
   @Nullable Path record;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkArgument(quota >= 100 && quota <= 5000, "--quota must be from 100 to 5,000");
+    checkArgument(faultTimes == null || !connect.isEmpty(), "--fault-times needs --connect");
     System.out.println("Seed " + seed);
     Report report = connect.isEmpty() ? checkLocal() : checkRemote();
     System.out.println(report);
@@ -84,12 +91,7 @@ public final class FaultsBench implements Callable<Integer> {
         new FakeModelClient(gateway),
         new Limits(workers, quota, http),
         seed,
-        recorder -> {
-          // The times of the faults are unknown here.
-          double began = recorder.now();
-          Thread.sleep(Duration.ofSeconds(seconds));
-          recorder.outageSince(began);
-        });
+        new RemoteFaults(Duration.ofSeconds(seconds), faultTimes));
   }
 
   private Report checkLocal() throws IOException, InterruptedException {

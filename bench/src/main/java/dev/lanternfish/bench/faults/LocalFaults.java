@@ -44,7 +44,7 @@ public final class LocalFaults implements FaultCheck.Faults {
       cluster.up();
       recorder.note("undone");
       if (!victims.isEmpty()) {
-        recorder.outageSince(began);
+        recorder.add(new Event.Outage(began, recorder.now()));
       }
     }
   }

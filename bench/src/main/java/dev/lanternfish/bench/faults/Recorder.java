@@ -46,11 +46,6 @@ public final class Recorder {
     System.out.printf("%5.1f s: %s%n", now() - start, text);
   }
 
-  /** Records an outage that ends now. */
-  void outageSince(double began) {
-    add(new Event.Outage(began, now()));
-  }
-
   /** From now on no statement has an excuse for failing. */
   void beginCalm() {
     calmFrom = now();

@@ -82,6 +82,13 @@ public final class Report {
                 history.all(AskedAgain.class).size(),
                 history.all(Write.class).stream()
                     .collect(groupingBy(Write::fate, TreeMap::new, counting()))));
+    List<CallCount> counts = CallCount.all(history, limits);
+    text.append(
+        "%,d LIMITs had their calls counted: %,d with an excuse for repeats, %,d with no slack%n"
+            .formatted(
+                counts.size(),
+                counts.stream().filter(count -> count.excuses() > 0).count(),
+                counts.stream().filter(count -> count.slack() == 0).count()));
     violations.stream().collect(groupingBy(Violation::promise)).values().stream()
         .flatMap(alike -> alike.stream().limit(SHOWN_FOR_EACH_PROMISE))
         .forEach(

@@ -24,11 +24,9 @@ import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Row;
-import dev.lanternfish.bench.faults.Event.Shape;
 import dev.lanternfish.bench.faults.Event.Surprise;
 import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.fakemodel.Stats;
-import dev.lanternfish.fakemodel.Traffic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -40,9 +38,6 @@ import java.util.stream.LongStream;
 /** Compares a record with the promises. It looks at nothing else. */
 final class Rules {
   private static final double CANCEL_SECONDS = 2;
-
-  /** A node can still be given up for lost this long after its fault was undone. */
-  private static final double AFTERMATH_SECONDS = 5;
 
   private final History history;
   private final Limits limits;
@@ -57,10 +52,11 @@ final class Rules {
     Rules rules = new Rules(history, limits);
     rules.checkQuota();
     rules.checkCounter();
+    CallCount.all(history, limits).forEach(rules::checkCalls);
     List<Read> reads = history.all(Read.class);
     for (Event event : history.events()) {
       switch (event) {
-        case Query query -> rules.checkQuery(query);
+        case Query query -> rules.checkResult(query, query.reply().succeeded());
         case Pick pick -> rules.checkPick(pick);
         case Budget budget -> rules.checkBudget(budget);
         case AskedAgain asked -> rules.checkBoughtAgain(asked);
@@ -98,15 +94,6 @@ final class Rules {
     }
   }
 
-  private void checkQuery(Query query) {
-    Prompt prompt = query.prompt();
-    checkResult(query, query.reply().succeeded());
-    // A batch that holds a failing row is sent again in parts, which the gateway cannot tell apart.
-    if (!prompt.poisoned() && !prompt.tag().startsWith(Analyst.SHARED)) {
-      checkCalls(query);
-    }
-  }
-
   private void checkPick(Pick pick) {
     Query query = pick.query();
     List<Row> rows = query.rows();
@@ -119,9 +106,6 @@ final class Rules {
             sortKeys(rows.stream().mapToLong(Row::id)),
             sortKeys(qualifying(query).limit(rows.size())))) {
       report(LIMIT, "%s skipped a row that sorts before one that it took", query.prompt().tag());
-    }
-    if (pick.kind() != Picker.Kind.EXISTS) {
-      checkCalls(query);
     }
   }
 
@@ -147,47 +131,20 @@ final class Rules {
         .filter(query::accepts);
   }
 
-  private void checkCalls(Query query) {
-    Traffic traffic = history.gateway().tag(query.prompt().tag());
-    boolean calm = query.reply().began() >= history.calmFrom();
-    boolean predicate = query.shape() == Shape.PREDICATE;
-    long outages = calm ? 0 : outagesDuring(query.reply());
-    // Under faults an abandoned request may have failed with its node, and so has a free retry.
-    long calls =
-        Math.max(
-                answersLessRetries(query.prompt().tag(), outages),
-                calm ? traffic.arrivals - traffic.failed : 0)
-            - (predicate ? answersLessRetries(query.prompt().rejectedTag(), outages) : 0);
-    int slack = calm && !predicate && !query.hedging() ? 0 : limits.slack();
-    if (calls > query.limit() + slack) {
+  private void checkCalls(CallCount count) {
+    Query query = count.query();
+    if (count.calls() > query.limit() + count.slack()) {
       report(
           LIMIT,
           "%s (%s, %s) made %d calls for LIMIT %d and a slack of %d: %s",
           query.prompt().tag(),
           query.shape(),
           query.prompt().function(),
-          calls,
+          count.calls(),
           query.limit(),
-          slack,
+          count.slack(),
           query.reply());
     }
-  }
-
-  private long outagesDuring(Reply reply) {
-    return history.all(Outage.class).stream()
-        .filter(outage -> outage.began() <= reply.ended())
-        .filter(outage -> reply.began() <= outage.ended() + AFTERMATH_SECONDS)
-        .count();
-  }
-
-  /**
-   * The gateway counts a request as answered even if the reply dies with its node. So each outage
-   * excuses one repeat of each input, and no new input.
-   */
-  private long answersLessRetries(String tag, long outages) {
-    List<Long> repeats = history.gateway().repeats.getOrDefault(tag, List.of());
-    return history.gateway().tag(tag).rowsAnswered
-        - repeats.stream().limit(outages).mapToLong(Long::longValue).sum();
   }
 
   private void checkBudget(Budget budget) {

@@ -31,11 +31,17 @@ import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.bench.faults.Violation.Promise;
 import dev.lanternfish.fakemodel.Stats;
 import dev.lanternfish.fakemodel.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each test plants a violation in a record, next to the nearest record that is in order. */
 class RulesTest {
@@ -209,7 +215,67 @@ class RulesTest {
     assertThat(broken(query, new Outage(1, FAULTY - 5))).isEmpty();
     assertThat(broken(query)).containsExactly(LIMIT);
     assertThat(broken(query, new Outage(1, FAULTY - 5.1))).containsExactly(LIMIT);
-    assertThat(broken(query, new Outage(FAULTY + 1.1, 20))).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(FAULTY + 1.2, 20))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aSpareCallInAnUnhedgedSelectListThatMetNoFault() {
+    Query query = unhedged(FAULTY + 1);
+    traffic("t", 1);
+    assertThat(broken(query)).isEmpty();
+    traffic("t", 2);
+    assertThat(broken(query, OUTAGE)).isEmpty();
+    assertThat(broken(query)).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(1, FAULTY - 5.1), new Outage(FAULTY + 1.2, 20)))
+        .containsExactly(LIMIT);
+    answered("t", 1, 1);
+    assertThat(broken(query)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void aSpareCallThatNoStallExplains() {
+    Query query = unhedged(FAULTY + 4);
+    answered("t", 1, 1).lastArrival = FAULTY + 3.6;
+    assertThat(broken(query)).isEmpty();
+    answered("t", 1, 1).lastArrival = FAULTY + 3.5;
+    assertThat(broken(query)).containsExactly(LIMIT);
+    answered("t", 2, 1).lastArrival = FAULTY + 3.6;
+    assertThat(broken(query)).containsExactly(LIMIT);
+    long[] repeats = LongStream.generate(() -> 1).limit(LIMITS.slack() + 1L).toArray();
+    answered("t", 1, repeats).lastArrival = FAULTY + 3.6;
+    assertThat(broken(query)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void repeatsBeforeAnOutageOrLongAfterIt() {
+    Query query = unhedged(FAULTY + 20);
+    Traffic traffic = answered("t", 1 + LIMITS.slack(), 1);
+    traffic.firstArrival = FAULTY + 10;
+    traffic.lastArrival = FAULTY + 11;
+    Outage before = new Outage(FAULTY, FAULTY + 4.9);
+    Outage after = new Outage(FAULTY + 11.2, FAULTY + 15);
+    assertThat(broken(query, new Outage(FAULTY, FAULTY + 5))).isEmpty();
+    assertThat(broken(query, new Outage(FAULTY + 11.05, FAULTY + 15))).isEmpty();
+    assertThat(broken(query, before)).containsExactly(LIMIT);
+    assertThat(broken(query, after)).containsExactly(LIMIT);
+
+    // A node did fail during the statement, so it keeps its slack.
+    traffic.rowsAnswered--;
+    gateway.repeats.clear();
+    assertThat(broken(query, before)).isEmpty();
+    assertThat(broken(query, after)).isEmpty();
+  }
+
+  @Test
+  void repeatsBetweenTheFaultsOfOtherMachines(@TempDir Path dir) throws IOException {
+    Path times = dir.resolve("times");
+    RemoteFaults listed = new RemoteFaults(Duration.ZERO, Files.createFile(times));
+    answered("t", 1 + LIMITS.slack(), 1);
+    assertThat(brokenUnder(new RemoteFaults(Duration.ZERO, null))).isEmpty();
+    Files.writeString(times, "1 2\n10.5 13\n");
+    assertThat(brokenUnder(listed)).isEmpty();
+    Files.writeString(times, "1 2\n20.5 23\n");
+    assertThat(brokenUnder(listed)).containsExactly(LIMIT);
   }
 
   @Test
@@ -306,10 +372,18 @@ class RulesTest {
         .toList();
   }
 
+  private List<Promise> brokenUnder(RemoteFaults faults) throws IOException {
+    List<Event> events = new ArrayList<>(faults.outagesBetween(0, CALM - 1));
+    events.add(query(1, rows(1)));
+    return broken(events.toArray(Event[]::new));
+  }
+
   private Traffic traffic(String tag, long answered) {
     Traffic traffic = new Traffic();
     traffic.arrivals = answered;
     traffic.rowsAnswered = answered;
+    traffic.firstArrival = FAULTY;
+    traffic.lastArrival = FAULTY + 1;
     gateway.tags.put(tag, traffic);
     return traffic;
   }
@@ -322,6 +396,11 @@ class RulesTest {
 
   private static Query query(int limit, List<Row> rows) {
     return new Query(PROMPT, Shape.SELECT_LIST, IDS, limit, true, success(FAULTY), rows);
+  }
+
+  private static Query unhedged(double ended) {
+    Reply reply = new Reply(0, FAULTY, ended, Reply.SUCCESS, "");
+    return new Query(PROMPT, Shape.SELECT_LIST, IDS, 1, false, reply, rows(1));
   }
 
   /** An INSERT with LIMIT 2 that ended with this SQLSTATE and left these rows. */
