@@ -77,9 +77,10 @@ rule was wrong. Chat calls show it too: six pauses aimed at `LIMIT 200` on 2 wor
 | Excuse a repeat only if the first answer came just before the fault or during it | The strictest. But how long a reply lies unread or unstored depends on the machine's load, so any margin can fail by chance |
 | Excuse one repeat of each input for each fault that the statement overlapped | Chosen. It needs no margin before the fault, and new inputs keep the old bound |
 
-The fake model counts how often each tagged input is answered. A statement that overlapped no fault of a node keeps the
-old rule. A fault counts for 5 s after it is undone, because a node can be given up after it wakes: the same record has a
-worker lost 0.1 s after the keeper's pause ended. Inserts under a LIMIT are now judged during the faults too.
+The fake model counts how often each tagged input is answered. A statement that overlapped no fault of a node has no such
+excuse, and [overlap was later narrowed](#a-second-look-at-the-limit-rule). A fault counts for 5 s after it is undone,
+because a node can be given up after it wakes: the same record has a worker lost 0.1 s after the keeper's pause ended.
+Inserts under a LIMIT are now judged during the faults too.
 
 The price is that one needless repeat of each input passes during a fault. That did happen, and a kill aimed by hand
 found it: a replay of `LIMIT 4000` over a join bought the lost worker's last second of answers again, 4,194 to 4,398
@@ -114,7 +115,29 @@ price is that a cancel which really is late holds its client for that second. A 
 ## A second look at the LIMIT rule
 
 The new rule was reviewed apart from its making. The old one was wrong: in both failing records the first request came within
-45 ms of the freeze, and the second 4 to 5 s later. But the new one is not as strict as the record allows, since 86% to 88% of
-the counted statements lie near enough to a fault to be excused. Three things would tighten it: no slack for an unhedged select
-list that met no fault, overlap judged by a statement's first and last request, and real fault times on separate machines.
-They are not in the check. The four records at e9ee82a were put through them, and through the old bound, and passed.
+45 ms of the freeze, and the second 4 to 5 s later. But the new one was not as strict as the record allows, since 86% to 88% of
+the counted statements lay near enough to a fault to be excused. It was tightened in three ways, each only as far as it stays sound.
+
+| change | where it stops, and why |
+|---|---|
+| No slack for an unhedged select list that met no fault | "Met" goes by the statement's whole life, not its requests, since the promise gives slack whenever a node fails. One that still sends after 3.5 s keeps the slack for repeats only: a node that a slow machine silences is given up after 4 s, and its retries are allowed |
+| A fault excuses repeats only if it overlaps the time from the first request to the last | A fault counts from 0.1 s early, since its time and the arrivals come from two clocks, and a retry can follow a kill at once |
+| `--fault-times` gives the real faults on separate machines | Without the file, the whole load is still one fault |
+
+We did not excuse a repeat of every input in each long statement. That would cover any stall, but a gateway outage makes
+statements long too, and needless repeats after it would pass.
+
+| runs | statements counted | excused, by the statement's life | excused, by its requests | allowed no slack |
+|---|---|---|---|---|
+| Full, seeds 8411 and 8412, 6 cores | 407 | 363 | 361 | 14 |
+| `PromisesTest` six times, five of them on 2 cores | 147 | 99 | 95 | 14 |
+| `--fault-times` with four pauses of 7 s in 200 s, 2 cores | 177 | 33 | 34 | 39 |
+| `--fault-times` with no fault, 2 cores shared with four busy loops | 201 | 0 | 0 | 54 |
+| Eight gateway outages, 2 cores | 57 | 0 | 0 | 17 |
+
+None broke the rule. The runs with `--fault-times` used a cluster on one machine.
+
+We expected the second change to excuse far fewer, and it did not. Faults come 2 to 8 s apart and each counts for 5 s more, so
+they cover most of a full run: 171 of its 361 excuses come from those 5 s alone. Only longer gaps between faults would change that
+safely. The excuse is seldom used, though: 3 of the 407 statements had any repeat, and all kept within n + W x B with their repeats
+included.
