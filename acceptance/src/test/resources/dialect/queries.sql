@@ -164,3 +164,4 @@ SELECT team, team::text = 'e', team = ANY ('{e,x}'), team LIKE ANY ('{e,w%}'), t
 SELECT team FROM agents WHERE team IS NOT DISTINCT FROM 'e'
 SELECT to_json(a), a::text FROM tickets t FULL JOIN agents a USING (agent) WHERE t IS NULL OR t.id > 1
 SELECT ARRAY[team, 'x'], coalesce(team, 'x') FROM agents
+SELECT count(*) FROM tickets *

@@ -48,3 +48,10 @@ SELECT statement_timestamp()
 DISCARD TEMP
 GRANT SELECT ON tickets TO current_user
 CREATE SCHEMA AUTHORIZATION current_user
+SELECT min(ctid) FROM tickets
+SELECT t.xmin FROM tickets t
+SELECT * FROM json_populate_record(NULL::agents, '{}')
+SELECT now() AT TIME ZONE 'CET-1CEST'
+SELECT interval 'P0001-02-03T04:05:06'
+SELECT * FROM current_date
+SELECT to_regproc('now')

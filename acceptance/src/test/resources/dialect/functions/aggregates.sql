@@ -15,3 +15,4 @@ SELECT ntile(0) OVER () FROM sample
 SELECT i, price, label FROM sample ORDER BY label DESC NULLS LAST, price, ragged DESC, i
 SELECT i FROM sample ORDER BY moment - day, i LIMIT 7
 SELECT i, jsonb_object_agg(label, i) FILTER (WHERE label IS NOT NULL) OVER (ORDER BY i ROWS 2 PRECEDING) FROM sample
+SELECT stddev_pop(n), stddev_samp(n) FROM (VALUES (9223372036854775807), (0)) v (n)

@@ -20,3 +20,4 @@ SELECT jsonb_build_object(NULL, 1)
 SELECT jsonb_object('{NULL,1}')
 SELECT '1'::json = '1'::json
 SELECT j FROM unnest(ARRAY['null', '[]', '[[]]', '[1]', '{}', '"a"', '1', 'true']::jsonb[]) AS j ORDER BY j
+SELECT jsonb_set('[]', '{a}', '1', false)

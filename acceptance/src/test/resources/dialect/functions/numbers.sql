@@ -33,3 +33,4 @@ SELECT power(-2, 0.5)
 SELECT asin(2)
 SELECT '1' + '2'
 SELECT 1 + true
+SELECT lcm('-9223372036854775808'::int8, 0::int8), "numeric"(1.5::float8), 'a'::national character varying(3), 'a'::nchar(2)

@@ -24,3 +24,7 @@ SELECT 'xyz'::uuid
 SELECT format('%s %s', 1)
 SELECT 1 || 2
 SELECT regexp_replace('a1b2c3', '\d', '#', 3), regexp_replace('a1b2c3', '\d', '#', 1, 3), regexp_replace('a1b2c3', '\d', '#', 3, 0), regexp_replace('aA', 'a', '#', 'gi'), true::name, (-3)::oid, 4294967295::oid::int
+SELECT regexp_replace(s, '\W', '', 'g'), regexp_replace(s, '[[:punct:]]', '', 'g'), regexp_replace(s, '[^[:alpha:]]', '', 'g'), regexp_replace(s, '\y', '|', 'g'), regexp_match(s, '(?=.)\w+'), initcap(s) FROM (VALUES ('हिंदी में किताबa'), ('ภาษาไทย ที่นี่'), ('ok 😀 ½ ₿ Ⅳx ٣')) v (s)
+SELECT class, count(*), sum(i) FROM unnest('{alpha,alnum,word,upper,lower,punct,graph,print,space,blank,cntrl}'::text[]) class, generate_series(1, 600) i WHERE chr(i) ~ ('[[:' || class || ':]]') GROUP BY class
+SELECT 'a' SIMILAR TO 'a\'
+SELECT 'ÉCOLE' ~* '^[\u0080-\uffff]c', 'ᲀ' ~* 'ᲀ', 'Straße' ~* '^[a-z]+ß[^A-D]$', 'B' ~* '[^a-c]', regexp_replace('A.b', 'a.B', 'x', 'iq'), 'Aa' ~* '(a)\1', 'Я' ~* '[а-я]'

@@ -35,3 +35,6 @@ SELECT date '2024-01-01' + '1'
 SELECT generate_series(1, 2, 0)
 SET TIME ZONE 'Europe/Berlin'
 SELECT timestamptz '2024-03-30 12:00' + interval '1 day', timestamptz '2024-03-30 12:00' + interval '24 hours', timestamptz '2024-06-30 23:00Z'::date, date '2024-06-01'::timestamptz, date_trunc('day', timestamptz '2024-10-27 12:00'), extract(timezone_hour from timestamptz '2024-07-01'), to_char(timestamptz '2024-07-01', 'TZ'), to_json(timestamptz '2024-07-01'), timestamptz '2024-07-01'::text
+SELECT to_char(timestamp '0044-03-15 BC', 'IYYY I Y,YYY YYYY'), '05/Jan/2024:10:11:12 +0100'::timestamptz, "timestamp"(date '2026-01-01'), "time"(timestamp '2026-01-01 10:00')
+SELECT '1704449472'::timestamp
+SET TIME ZONE 'IST'

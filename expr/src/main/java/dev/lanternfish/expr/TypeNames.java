@@ -43,7 +43,18 @@ public final class TypeNames {
           "daterange",
           "tsrange",
           "tstzrange",
-          "record");
+          "record",
+          "int4multirange",
+          "int8multirange",
+          "nummultirange",
+          "datemultirange",
+          "tsmultirange",
+          "tstzmultirange",
+          "tid",
+          "xid",
+          "polygon",
+          "circle",
+          "box");
 
   private TypeNames() {}
 
@@ -88,6 +99,10 @@ public final class TypeNames {
           throw new SqlException(
               SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");
     };
+  }
+
+  public static boolean isKnown(String name) {
+    return KINDS.containsKey(name);
   }
 
   public static Optional<SqlType> byOid(int oid) {

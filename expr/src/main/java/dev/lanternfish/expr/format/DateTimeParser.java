@@ -35,6 +35,9 @@ final class DateTimeParser {
   private static final Pattern YEAR_LAST =
       Pattern.compile("^([a-z ]+ \\d\\d?)( \\d+:.*)( \\d{4})$");
 
+  /** As in a web server's log: {@code 05/Mar/2026:10:00:00 +0000}. */
+  private static final Pattern LOG_DATE = Pattern.compile("^(\\d\\d?/[a-z]{3}/\\d{4}):");
+
   private static final Pattern PACKED_CLOCK =
       Pattern.compile(
           "^((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[t ])?(\\d\\d)(\\d\\d)(\\d\\d)?(?=$|[-.z+ ])");
@@ -73,6 +76,9 @@ final class DateTimeParser {
           || (parts.group("hour") == null
               && parts.group("first") == null
               && parts.group("packed") == null)) {
+        if (lower.matches("\\d{9,}") && type.kind() != Kind.TIME) {
+          throw Errors.fieldOutOfRange();
+        }
         throw RARE.matcher(lower).matches()
             ? SqlException.unsupported("this spelling of a " + type.unbounded())
             : Errors.invalidText(type);
@@ -92,7 +98,7 @@ final class DateTimeParser {
     }
     return text.equals("epoch")
         ? "1970-01-01 00:00z"
-        : YEAR_LAST.matcher(text).replaceFirst("$1$3$2");
+        : YEAR_LAST.matcher(LOG_DATE.matcher(text).replaceFirst("$1 ")).replaceFirst("$1$3$2");
   }
 
   /** The number of a month from its English name or the first letters of that, or 0. */

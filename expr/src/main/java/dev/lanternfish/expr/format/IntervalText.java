@@ -77,6 +77,9 @@ final class IntervalText {
       if (iso.matches()) {
         return new IntervalText().readIso(iso);
       }
+      if (lower.matches("p\\d+-\\d.*|pt\\d+:.*")) {
+        throw SqlException.unsupported("ISO 8601's alternative form of an interval");
+      }
       return lower.endsWith(" ago")
           ? Intervals.negate(new IntervalText().read(lower.substring(0, lower.length() - 4).trim()))
           : new IntervalText().read(lower);

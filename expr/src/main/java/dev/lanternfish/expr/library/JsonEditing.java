@@ -41,14 +41,7 @@ final class JsonEditing {
     add(library, "-(jsonb, text[])", row -> without(row.text(0), row.array(1)));
     add(library, "-(jsonb, int4)", JsonEditing::withoutElement);
     add(library, "#-(jsonb, text[])", row -> edit(container(row.text(0)), row.array(1), REMOVAL));
-    add(
-        library,
-        "jsonb_set(jsonb, text[], jsonb, bool?)",
-        row ->
-            edit(
-                container(row.text(0)),
-                row.array(1),
-                replacement(row.text(2), row.count() < 4 || row.bool(3))));
+    add(library, "jsonb_set(jsonb, text[], jsonb, bool?)", JsonEditing::set);
     add(library, "jsonb_concat(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
     add(
         library,
@@ -126,6 +119,14 @@ final class JsonEditing {
       throw Errors.invalidParameter("only an array has elements to delete by index");
     }
     return edit(row.text(0), List.of(Long.toString(row.whole(1))), REMOVAL);
+  }
+
+  private static String set(Row row) {
+    boolean create = row.count() < 4 || row.bool(3);
+    String json = container(row.text(0));
+    return !create && JsonText.parts(json).isEmpty()
+        ? json
+        : edit(json, row.array(1), replacement(row.text(2), create));
   }
 
   private static Edit replacement(String json, boolean create) {

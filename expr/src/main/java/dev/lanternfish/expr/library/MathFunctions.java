@@ -67,7 +67,7 @@ final class MathFunctions {
             "lcm(T, T) T",
             Loops.zip(
                 (a, b) ->
-                    a == 0
+                    a == 0 || b == 0
                         ? 0
                         : Integers.check(
                             Math.absExact(Math.multiplyExact(a / gcd(a, b), b)), type)));

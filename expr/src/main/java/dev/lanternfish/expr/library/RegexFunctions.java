@@ -214,7 +214,8 @@ final class RegexFunctions {
               case '%' -> ".*";
               case '_' -> ".";
               case '(' -> "(?:";
-              case '.', '^', '$', '\\' -> "\\" + c;
+              case '.', '^', '$' -> "\\" + c;
+              case '\\' -> "";
               default -> c;
             });
       }

@@ -167,7 +167,7 @@ final class StringFunctions {
     boolean inWord = false;
     for (int c : text.codePoints().toArray()) {
       out.appendCodePoint(inWord ? Character.toLowerCase(c) : Character.toUpperCase(c));
-      inWord = Character.isLetterOrDigit(c);
+      inWord = Texts.isAlphanumeric(c);
     }
     return out.toString();
   }

@@ -22,6 +22,8 @@ final class Unsupported {
       has_database_privilege has_schema_privilege has_column_privilege pg_database_size pg_column_size pg_advisory_lock txid_current
       statement_timestamp pg_size_bytes like json_agg_strict jsonb_agg_strict json_object_agg_strict
       jsonb_object_agg_strict json_object_agg_unique jsonb_object_agg_unique pg_input_error_info
+      json_object_agg_unique_strict jsonb_object_agg_unique_strict json_to_tsvector jsonb_to_tsvector array_to_tsvector
+      timetz money point to_regproc to_regprocedure to_regoper to_regoperator to_regrole to_regnamespace to_regcollation
       """;
 
   private static final List<String> OVERLOADS =
@@ -37,6 +39,8 @@ final class Unsupported {
           "!~~(bytea, bytea) bool",
           "substring(text, text, text) text",
           "gcd(numeric, numeric) numeric",
+          "array_fill(T, int4[], int4[]) T[]",
+          "length(bytea, name) int4",
           "lcm(numeric, numeric) numeric",
           "array_to_json(T[], bool) json",
           "to_json(json, bool) json",

@@ -7,35 +7,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the parts of a pattern that match one character, and spells them for both engines. */
 final class Characters {
-  static final String WORD = "\\pL\\p{Nd}_";
-  private static final String BLANK =
-      " \\t\\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{205F}\\x{3000}";
-  private static final String SPACE = BLANK + "\\x{A}-\\x{D}\\x{2028}\\x{2029}";
-  private static final Map<String, String> CLASSES =
-      Map.ofEntries(
-          Map.entry("alpha", "\\pL"),
-          Map.entry("alnum", "\\pL\\p{Nd}"),
-          Map.entry("word", WORD),
-          Map.entry("upper", "\\p{Lu}"),
-          Map.entry("lower", "\\p{Ll}"),
-          Map.entry("digit", "0-9"),
-          Map.entry("xdigit", "0-9a-fA-F"),
-          Map.entry("blank", BLANK),
-          Map.entry("space", SPACE),
-          Map.entry("punct", "\\pP\\pS"),
-          Map.entry("cntrl", "\\p{Cc}"),
-          Map.entry("ascii", "\\x{0}-\\x{7F}"),
-          Map.entry("graph", "\\pL\\pM\\pN\\pP\\pS\\p{Cf}"),
-          Map.entry("print", "\\pL\\pM\\pN\\pP\\pS\\p{Cf}\\p{Zs}"));
-  private static final Map<String, String> SHORTHANDS = Map.of("w", WORD, "d", "0-9", "s", SPACE);
+  private static final Map<String, String> SHORTHANDS =
+      Map.of("w", CharacterClasses.WORD, "d", "0-9", "s", CharacterClasses.SPACE);
   private static final Pattern SHORTHAND = Pattern.compile("\\\\([wdsWDS])");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:(\\w+):]");
   private static final Pattern CODE =
       Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|U(00\\p{XDigit}{6})|x(\\p{XDigit}{1,6}))");
+
+  /** No later plane has letters with a case. */
+  private static final int LAST_WITH_CASE = 0x1FFFF;
 
   private final Cursor in;
   private final Options options;
@@ -66,7 +52,27 @@ final class Characters {
       return bracket();
     }
     Matcher shorthand = in.accept(SHORTHAND);
-    return shorthand == null ? literal(character()) : shorthand(shorthand.group(1));
+    return shorthand == null ? single(character()) : shorthand(shorthand.group(1));
+  }
+
+  /** One character, in each case that the options allow. */
+  String single(int c) {
+    String others = otherCases(c, c);
+    return others.isEmpty() ? literal(c) : "[" + literal(c) + others + "]";
+  }
+
+  /**
+   * If case is ignored, the other cases of a range's characters. RE2/J's own folding never returns
+   * from some letters that are newer than its tables, such as U+1C80.
+   */
+  private String otherCases(int first, int last) {
+    return !options.ignoresCase()
+        ? ""
+        : IntStream.rangeClosed(first, Math.min(last, LAST_WITH_CASE))
+            .flatMap(c -> IntStream.of(Character.toLowerCase(c), Character.toUpperCase(c)))
+            .filter(c -> c < first || c > last)
+            .mapToObj(Characters::literal)
+            .collect(Collectors.joining());
   }
 
   private static String shorthand(String letter) {
@@ -91,11 +97,12 @@ final class Characters {
     if (members == null) {
       int first = character();
       if (!atRange()) {
-        return literal(first);
+        return literal(first) + otherCases(first, first);
       }
       in.accept("-");
       int last = in.atEnd() || namedClass() != null ? -1 : character();
-      members = last < first ? null : literal(first) + "-" + literal(last);
+      members =
+          last < first ? null : literal(first) + "-" + literal(last) + otherCases(first, last);
     }
     if (members == null || atRange()) {
       throw RegexSyntax.invalid("invalid character range");
@@ -117,7 +124,7 @@ final class Characters {
     Matcher named = in.accept(NAMED_CLASS);
     if (named != null) {
       String members =
-          CLASSES.get(
+          CharacterClasses.named(
               options.ignoresCase() && named.group(1).matches("upper|lower")
                   ? "alpha"
                   : named.group(1));

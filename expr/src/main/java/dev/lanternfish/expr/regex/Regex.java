@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.regex;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -8,6 +9,7 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.expr.value.Texts;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -25,6 +27,10 @@ public final class Regex {
 
   private final RegexSyntax syntax;
   private final @Nullable Pattern linear;
+
+  /** A class such as {@code \w} takes a millisecond to compile in full, so that is put off. */
+  private final @Nullable Supplier<Pattern> beyondAscii;
+
   private final Supplier<Backtracker> backtracker;
   private final Supplier<Backtracker> mirror;
 
@@ -46,15 +52,23 @@ public final class Regex {
     mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true), options));
     syntax = parsed;
     backtracker = Suppliers.memoize(() -> new Backtracker(parsed, options));
+    String written = parsed.whole().linear();
+    String forAscii = CharacterClasses.writtenOut(written, Ascii.MAX);
+    int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;
+    linear = parsed.needsBacktracking() ? null : compile(forAscii, preference);
+    beyondAscii =
+        forAscii.equals(written)
+            ? null
+            : Suppliers.memoize(
+                () ->
+                    compile(
+                        CharacterClasses.writtenOut(written, Character.MAX_CODE_POINT),
+                        preference));
+  }
+
+  private static Pattern compile(String pattern, int preference) {
     try {
-      linear =
-          syntax.needsBacktracking()
-              ? null
-              : Pattern.compile(
-                  syntax.whole().linear(),
-                  Pattern.DOTALL
-                      | (options.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0)
-                      | (prefersShortest() ? 0 : Pattern.LONGEST_MATCH));
+      return Pattern.compile(pattern, Pattern.DOTALL | preference);
     } catch (PatternSyntaxException e) {
       throw RegexSyntax.invalid(e.getDescription());
     }
@@ -129,10 +143,14 @@ public final class Regex {
   }
 
   private @Nullable Pattern linearFor(String text) {
-    return syntax.hasWordEdges()
-            && text.codePoints().anyMatch(c -> c > Ascii.MAX && Character.isLetterOrDigit(c))
-        ? null
-        : linear;
+    if (linear == null
+        || (syntax.hasWordEdges()
+            && text.codePoints().anyMatch(c -> c > Ascii.MAX && Texts.isAlphanumeric(c)))) {
+      return null;
+    }
+    return beyondAscii == null || CharMatcher.ascii().matchesAllOf(text)
+        ? linear
+        : beyondAscii.get();
   }
 
   private boolean prefersShortest() {

@@ -56,7 +56,7 @@ final class RegexSyntax {
                 options
                     .body()
                     .codePoints()
-                    .mapToObj(Characters::literal)
+                    .mapToObj(characters::single)
                     .map(Piece::character)
                     .toList())
             : alternatives(0);
@@ -237,6 +237,6 @@ final class RegexSyntax {
 
   private Piece wordEdge(String linear, String backtracking) {
     hasWordEdges = true;
-    return Piece.constraint(linear, backtracking.replace("W", "[" + Characters.WORD + "]"));
+    return Piece.constraint(linear, backtracking.replace("W", CharacterClasses.WORD));
   }
 }

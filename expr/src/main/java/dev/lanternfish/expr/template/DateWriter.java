@@ -80,11 +80,7 @@ public final class DateWriter {
       case "AM", "PM", "A.M.", "P.M." ->
           word(token, (hours % 24 < 12 ? "A" : "P") + name.substring(1), 0);
       case "YYYY", "YYY", "YY", "Y" ->
-          year(
-              token,
-              moment == null
-                  ? parts.months() / 12
-                  : Math.abs(Times.calendarYear(moment.toLocalDate())));
+          year(token, moment == null ? parts.months() / 12 : yearOfEra(moment.getYear()));
       case "MM" -> number(token, moment == null ? parts.months() % 12 : moment.getMonthValue(), 2);
       case "DD" -> number(token, parts.days(), parts.days() < 0 ? 1 : 2);
       default -> {
@@ -113,8 +109,9 @@ public final class DateWriter {
       case "DY" -> word(token, date.getDayOfWeek().name().substring(0, 3), 0);
       case "BC", "AD" -> word(token, date.getYear() > 0 ? "AD" : "BC", 0);
       case "B.C.", "A.D." -> word(token, date.getYear() > 0 ? "A.D." : "B.C.", 0);
-      case "Y,YYY" -> date.getYear() / 1000 + "," + padded(date.getYear() % 1000, 3);
-      case "IYYY", "IYY", "IY", "I" -> year(token, date.get(IsoFields.WEEK_BASED_YEAR));
+      case "Y,YYY" ->
+          yearOfEra(date.getYear()) / 1000 + "," + padded(yearOfEra(date.getYear()) % 1000, 3);
+      case "IYYY", "IYY", "IY", "I" -> year(token, yearOfEra(date.get(IsoFields.WEEK_BASED_YEAR)));
       case "DDD" -> number(token, date.getDayOfYear(), 3);
       case "IDDD" -> number(token, (week - 1) * 7L + weekday, 3);
       case "D" -> number(token, weekday % 7 + 1, 1);
@@ -143,6 +140,10 @@ public final class DateWriter {
       throw SqlException.unsupported("the template field TZ in this time zone");
     }
     return name;
+  }
+
+  private static int yearOfEra(int year) {
+    return year > 0 ? year : 1 - year;
   }
 
   private static String year(DateTemplate.Token token, int year) {

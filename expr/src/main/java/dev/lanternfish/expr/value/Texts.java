@@ -92,4 +92,9 @@ public final class Texts {
     }
     return a.length() - b.length();
   }
+
+  /** As the C library has it, so with the vowel signs that are no letters to Unicode. */
+  public static boolean isAlphanumeric(int c) {
+    return Character.isAlphabetic(c) || Character.isDigit(c);
+  }
 }

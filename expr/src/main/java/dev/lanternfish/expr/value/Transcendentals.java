@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.Function;
@@ -26,7 +27,10 @@ public final class Transcendentals {
   }
 
   public static BigDecimal sqrt(BigDecimal value, int scale) {
-    return compute(value::sqrt, magnitude(value) / 2, scale);
+    checkDigits(magnitude(value) / 2 + scale);
+    // The root is cut off one digit further on, so that it is rounded only once.
+    BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+    return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
   public static BigDecimal exp(BigDecimal value) {
@@ -120,14 +124,18 @@ public final class Transcendentals {
 
   private static BigDecimal compute(
       Function<MathContext, BigDecimal> function, double wholeDigits, int scale) {
-    if (wholeDigits + scale > MAX_DIGITS) {
-      throw Errors.outOfRange(SqlType.NUMERIC);
-    }
+    checkDigits(wholeDigits + scale);
     if (wholeDigits + scale < -GUARD_DIGITS) {
       return BigDecimal.ZERO.setScale(scale);
     }
     return function
         .apply(new MathContext((int) Math.max(0, wholeDigits + scale) + GUARD_DIGITS))
         .setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  private static void checkDigits(double digits) {
+    if (digits > MAX_DIGITS) {
+      throw Errors.outOfRange(SqlType.NUMERIC);
+    }
   }
 }

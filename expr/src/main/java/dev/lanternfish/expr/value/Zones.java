@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 public final class Zones {
   private static final Pattern OFFSET =
       Pattern.compile("([a-z]{3,})?([+-])?(\\d{1,2}?)(?::?(\\d\\d)(?::(\\d\\d))?)?");
+  private static final Pattern POSIX_RULES =
+      Pattern.compile("(?i)[a-z]{3,}[+-]?[\\d:]+[a-z]{3}.*|<.+>.+");
   private static final Map<String, ZoneId> REGIONS =
       ZoneId.getAvailableZoneIds().stream()
           .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), ZoneId::of));
@@ -26,14 +28,26 @@ public final class Zones {
   /** A session's zone. Here CET is the zone with summer time, and not the offset of that name. */
   public static ZoneId resolve(String name) {
     String key = name.toLowerCase(Locale.ROOT);
-    return REGIONS.containsKey(key) && !key.equals("utc") ? REGIONS.get(key) : ofArgument(name);
+    if (REGIONS.containsKey(key) && !key.equals("utc")) {
+      return REGIONS.get(key);
+    }
+    // These few abbreviations also name zones. IST, say, would leave the country to a guess.
+    if (NAMED.containsKey(key) && !key.matches("utc|z|est|mst|hst")) {
+      throw unknown();
+    }
+    return ofArgument(name);
   }
 
   /**
    * The zone of AT TIME ZONE, where an offset follows POSIX and so counts hours west of Greenwich.
    */
   public static ZoneId ofArgument(String name) {
-    return find(name, true).orElseThrow(Zones::unknown);
+    return find(name, true)
+        .orElseThrow(
+            () ->
+                POSIX_RULES.matcher(name).matches()
+                    ? SqlException.unsupported("a time zone in POSIX form with rules or brackets")
+                    : unknown());
   }
 
   public static SqlException unknown() {

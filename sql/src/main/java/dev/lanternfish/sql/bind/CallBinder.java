@@ -41,7 +41,23 @@ final class CallBinder {
           "make_time", List.of("hour", "min", "sec"),
           "make_timestamp", List.of("year", "month", "mday", "hour", "min", "sec"));
   private static final Set<String> CAST_FUNCTIONS =
-      Set.of("date", "text", "bool", "int2", "int4", "int8", "float4", "float8", "timestamptz");
+      Set.of(
+          "date",
+          "text",
+          "bool",
+          "int2",
+          "int4",
+          "int8",
+          "float4",
+          "float8",
+          "numeric",
+          "varchar",
+          "name",
+          "oid",
+          "time",
+          "timestamp",
+          "timestamptz",
+          "interval");
 
   private final Scope scope;
   private final Typing typing;

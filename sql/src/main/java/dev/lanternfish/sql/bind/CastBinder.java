@@ -1,15 +1,18 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Category;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,7 +36,7 @@ final class CastBinder {
           ? explicit(operand, SqlType.OID)
           : scope.findings().nested(() -> convert(cast.type().name(), "in", operand));
     }
-    SqlType type = cast.type().resolve();
+    SqlType type = resolve(cast.type());
     if (cast.operand() instanceof Expression.ArrayOf array && type.kind() == Kind.ARRAY) {
       List<Term> elements =
           scope.bindAll(array.elements()).stream()
@@ -48,6 +51,22 @@ final class CastBinder {
     Term operand = scope.bind(cast.operand());
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
+  }
+
+  private SqlType resolve(TypeName type) {
+    try {
+      return type.resolve();
+    } catch (SqlException e) {
+      if (e.state() == SqlState.UNDEFINED_OBJECT
+          && scope
+              .environment()
+              .catalog()
+              .relation(new QualifiedName(null, type.name()))
+              .isPresent()) {
+        throw SqlException.unsupported("the row type of \"" + type.name() + "\"");
+      }
+      throw e;
+    }
   }
 
   /** The term, or the object's name if PostgreSQL would give it a type such as regclass. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
@@ -38,12 +39,12 @@ final class ColumnNames {
       case Expression.Cast(_, TypeName type) when type.isObjectName() -> Optional.of(type.name());
       case Expression.Cast(_, TypeName type) ->
           Optional.of(
-              type.name().startsWith("_")
-                  ? type.name()
-                  : new TypeName(type.name(), type.modifiers(), false)
+              TypeNames.isKnown(type.name())
+                  ? new TypeName(type.name(), type.modifiers(), false)
                       .resolve()
                       .kind()
-                      .catalogName());
+                      .catalogName()
+                  : type.name());
       case Expression.Case _ -> Optional.of("case");
       case Expression.Collate collate -> fallback(collate.operand());
       case Expression.Subscript subscript -> fallback(subscript.array());

@@ -166,6 +166,8 @@ record Scope(
   }
 
   private static SqlException undefinedColumn(String name) {
-    return new SqlException(SqlState.UNDEFINED_COLUMN, "column " + name + " does not exist");
+    return name.matches("(.*\\.|\")(ctid|tableoid|[xc]m(in|ax))\"?")
+        ? SqlException.unsupported("system column " + name)
+        : new SqlException(SqlState.UNDEFINED_COLUMN, "column " + name + " does not exist");
   }
 }

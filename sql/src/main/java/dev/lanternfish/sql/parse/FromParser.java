@@ -3,6 +3,7 @@ package dev.lanternfish.sql.parse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.FromItem.Alias;
@@ -85,6 +86,9 @@ final class FromParser {
           ? records(call)
           : functions(List.of(call));
     }
+    if (tokens.at("cast") || tokens.peek().isIn(OperandParser.VALUE_KEYWORDS)) {
+      throw SqlException.unsupported("an expression other than a function call in FROM");
+    }
     if (lateral) {
       throw tokens.syntaxError();
     }
@@ -94,7 +98,9 @@ final class FromParser {
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
     tokens.accept("only");
-    FromItem.TableName table = new FromItem.TableName(tokens.qualifiedName(), alias());
+    QualifiedName name = tokens.qualifiedName();
+    tokens.accept("*");
+    FromItem.TableName table = new FromItem.TableName(name, alias());
     return tokens.accept("tablesample") ? sample(table) : table;
   }
 

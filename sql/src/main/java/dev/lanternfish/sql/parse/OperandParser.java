@@ -18,7 +18,7 @@ final class OperandParser {
   static final Expression NULL = new Expression.UntypedLiteral(null);
   static final Expression TRUE = new Expression.BooleanLiteral(true);
 
-  private static final Set<String> VALUE_KEYWORDS =
+  static final Set<String> VALUE_KEYWORDS =
       Keywords.words(
           """
           current_date current_time current_timestamp localtime localtimestamp current_user

@@ -46,7 +46,8 @@ final class TypeParser {
           ? new TypeName("varchar", List.of(1), false)
           : new TypeName(name, modifiers(tokens), false);
     }
-    String name = tokens.name();
+    tokens.accept("national");
+    String name = tokens.accept("nchar") ? "char" : tokens.name();
     if (tokens.at(name.equals("double") ? "precision" : "varying")) {
       name += " " + tokens.next().text();
     }
