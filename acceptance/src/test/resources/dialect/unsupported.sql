@@ -9,7 +9,6 @@ SELECT ARRAY[[1], [2]]
 SELECT jsonb_each('{}')
 SELECT (SELECT max(t.id)) FROM tickets t
 SELECT rank(1) WITHIN GROUP (ORDER BY id) FROM tickets
-SELECT 1 LIMIT (SELECT 1)
 SELECT interval '1:30' hour to minute
 SELECT B'01'
 SELECT '10.0.0.1'::inet
@@ -23,7 +22,6 @@ CREATE TABLE keyed (n integer PRIMARY KEY)
 CREATE MATERIALIZED VIEW kept AS SELECT 1
 SELECT to_tsvector('a')
 SELECT substr('ab'::bytea, 1)
-SELECT 'infinity'::date
 SELECT count(*) FROM pg_stat_activity
 SELECT count(*) FROM information_schema.triggers
 SELECT string_agg(name::bytea, ',') FROM agents
@@ -55,3 +53,4 @@ SELECT now() AT TIME ZONE 'CET-1CEST'
 SELECT interval 'P0001-02-03T04:05:06'
 SELECT * FROM current_date
 SELECT to_regproc('now')
+SELECT extract(year FROM 'infinity'::date)

@@ -104,3 +104,20 @@ SELECT jsonb_path_query_array(profile, '$.tags[*] ? (@ != "u")'), jsonb_path_que
 SELECT sum(random()) = sum(random()), min(random()) <= max(random()) FROM orders
 SELECT count(DISTINCT r) > 10 FROM (SELECT (SELECT id FROM orders WHERE amount >= length(users.country) ORDER BY random() LIMIT 1) AS r FROM users) t
 SELECT x, (SELECT min(x::text || id) FROM users WHERE id > extract(day FROM x)) FROM (VALUES (interval '1 day'), ('24 hours')) t (x)
+SELECT id FROM orders ORDER BY amount DESC, id LIMIT (SELECT count(*) / 10 FROM orders)
+SELECT k FROM wide ORDER BY k LIMIT 2 - (SELECT count(*) FROM wide) % 2 OFFSET (SELECT (count(*) - 1) / 2 FROM wide)
+SELECT p FROM wide ORDER BY p OFFSET (SELECT 2990) FETCH FIRST (SELECT 5) ROWS WITH TIES
+SELECT p FROM wide ORDER BY p OFFSET 5 FETCH FIRST (SELECT 0) ROWS WITH TIES
+SELECT count(*) FROM (SELECT * FROM wide LIMIT (SELECT 1 WHERE false) OFFSET (SELECT NULL::int)) s
+SELECT i FROM (SELECT i FROM wide ORDER BY x, i) s LIMIT (SELECT 3)
+SELECT * FROM (SELECT i FROM wide ORDER BY x, i LIMIT (SELECT 30.5)) s WHERE i % 2 = 0
+SELECT u.id, o.id FROM users u LEFT JOIN LATERAL (SELECT id FROM orders WHERE user_id = u.id ORDER BY at LIMIT u.id % 3) o ON true
+SELECT u.id, (SELECT id FROM orders ORDER BY at LIMIT 1 OFFSET u.manager) FROM users u
+WITH n AS (SELECT 2 AS top) SELECT status, count(*) FROM orders GROUP BY 1 UNION SELECT 'x', 0 ORDER BY 1 LIMIT (SELECT top FROM n)
+SELECT id FROM orders LIMIT (SELECT -1)
+SELECT id FROM orders OFFSET (SELECT -1)
+SELECT id FROM orders LIMIT (SELECT id FROM users)
+SELECT id FROM orders o LIMIT (SELECT o.id)
+WITH RECURSIVE spine AS (SELECT min(d) AS day FROM wide UNION ALL SELECT day + (SELECT 1) FROM spine WHERE day < (SELECT max(d) FROM wide)) SELECT * FROM spine
+WITH RECURSIVE top AS (SELECT 40 AS n), r (i, a) AS (SELECT id, 0 FROM users WHERE id < 3 UNION ALL SELECT i + 1, (SELECT n FROM top) FROM r WHERE i < (SELECT n FROM top)) SELECT * FROM r
+WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE (SELECT count(*) FROM users WHERE id > i * 10) > 0) SELECT * FROM r

@@ -38,3 +38,15 @@ SELECT timestamptz '2024-03-30 12:00' + interval '1 day', timestamptz '2024-03-3
 SELECT to_char(timestamp '0044-03-15 BC', 'IYYY I Y,YYY YYYY'), '05/Jan/2024:10:11:12 +0100'::timestamptz, "timestamp"(date '2026-01-01'), "time"(timestamp '2026-01-01 10:00')
 SELECT '1704449472'::timestamp
 SET TIME ZONE 'IST'
+CREATE TABLE valid (id integer, day date, local timestamp(3), instant timestamptz)
+INSERT INTO valid VALUES (1, 'infinity', ' Infinity', '+infinity'), (2, '-infinity', '-infinity', '-infinity'), (3, '2026-03-01', '2026-03-01 10:00', '2026-03-01 10:00Z'), (4, NULL, NULL, NULL)
+SELECT *, isfinite(day), isfinite(instant), day::timestamptz, day::timestamp, local::date, instant::date, instant::timestamp(0), local::time, instant AT TIME ZONE 'Asia/Tokyo', local AT TIME ZONE 'EST', to_json(instant), ARRAY[day] FROM valid ORDER BY instant DESC
+SELECT day + 1, 1 + day, day - 1, day + time '10:00', day - interval '1 mon', instant + '1 day 1 hour', date_trunc('week', instant), date_trunc('hour', local), date_bin('1 hour', local, '2000-01-01'), to_char(day, 'YYYY'), extract(month FROM day), extract(second FROM instant), date_part('epoch', local), date_part('year', day) FROM valid
+SELECT id, day = local, day < instant, (local, 'infinity'::timestamp) OVERLAPS (date '2026-01-01', date '2026-01-02'), count(*) OVER (ORDER BY day RANGE interval '1 day' PRECEDING), coalesce(instant, 'infinity') > now() FROM valid
+SELECT min(day), max(local), count(*) FILTER (WHERE instant = 'infinity'), to_timestamp('-inf'::float8) FROM valid
+SELECT id FROM valid WHERE day = 'infinity' AND day > timestamptz '2030-01-01' AND local >= date 'infinity' AND instant > date '9999-01-01'
+SELECT day - date '2026-01-01' FROM valid
+SELECT instant - now() FROM valid
+SELECT age(local) FROM valid
+SELECT extract(hour FROM 'infinity'::date)
+SELECT 'infinity'::time

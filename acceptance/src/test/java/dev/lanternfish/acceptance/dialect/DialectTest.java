@@ -127,6 +127,27 @@ class DialectTest {
   }
 
   @Test
+  void infiniteTimesSurvivePartitioning() throws Exception {
+    try (SideBySide both = connect("partitioned")) {
+      for (String unit : List.of("year", "month", "day", "hour")) {
+        String create = "CREATE TABLE by_" + unit + " (at timestamptz)";
+        assertThat(both.reference(create).message()).isEmpty();
+        assertThat(both.ours(create + " WITH (partitioning = '" + unit + "(at)')").message()).isEmpty();
+        String insert = "INSERT INTO by_" + unit + " VALUES ('infinity'), ('-infinity'), ('2026-03-01Z')";
+        if (unit.equals("hour")) {
+          assertThat(both.ours(insert).state()).isEqualTo("0A000");
+        } else {
+          both.setUp(insert);
+          for (String test : List.of("> '2030-01-01'", "< '2020-01-01'", "= 'infinity'")) {
+            both.compare("SELECT at FROM by_" + unit + " WHERE at " + test, Scales.COMPARED);
+          }
+        }
+      }
+      both.assertNoDifference();
+    }
+  }
+
+@Test
   void whatIsMissingIsRefusedAsUnsupported() throws Exception {
     try (SideBySide both = connect("public")) {
       for (String sql : statements("unsupported")) {

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.value.Errors;
@@ -50,8 +51,8 @@ public final class BinaryFormat {
       case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
       case BYTEA -> ((Slice) value).getBytes();
       case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
-      case DATE -> Ints.toByteArray((int) ((Long) value - Times.DAYS_TO_2000));
-      case TIMESTAMP, TIMESTAMPTZ -> Longs.toByteArray((Long) value - Times.MICROS_TO_2000);
+      case DATE -> Ints.toByteArray((int) since2000((Long) value, Kind.DATE));
+      case TIMESTAMP, TIMESTAMPTZ -> Longs.toByteArray(since2000((Long) value, Kind.TIMESTAMP));
       case INTERVAL -> {
         Interval interval = (Interval) value;
         yield ByteBuffer.allocate(16)
@@ -101,9 +102,8 @@ public final class BinaryFormat {
       }
       case BYTEA -> Slices.wrappedBuffer(take(in, in.remaining()));
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case DATE -> Times.checkDate(in.getInt() + Times.DAYS_TO_2000);
-      case TIMESTAMP, TIMESTAMPTZ ->
-          Times.checkTimestamp(Math.addExact(in.getLong(), Times.MICROS_TO_2000));
+      case DATE -> since1970(in.getInt(), Kind.DATE);
+      case TIMESTAMP, TIMESTAMPTZ -> since1970(in.getLong(), Kind.TIMESTAMP);
       case INTERVAL -> {
         long micros = in.getLong();
         int days = in.getInt();
@@ -187,6 +187,24 @@ public final class BinaryFormat {
       elements.add(length < 0 ? null : decode(type.elementType(), take(in, length)));
     }
     return elements;
+  }
+
+  /** On the wire, the greatest and the least number are the two infinities. */
+  private static long since2000(long value, Kind kind) {
+    if (Times.isInfinite(value, kind)) {
+      return value > 0 ? value : value - 1;
+    }
+    return value - (kind == Kind.DATE ? Times.DAYS_TO_2000 : Times.MICROS_TO_2000);
+  }
+
+  private static long since1970(long sent, Kind kind) {
+    long infinity = Times.infinity(sent, kind);
+    if (sent != 0 && sent == since2000(infinity, kind)) {
+      return infinity;
+    }
+    return kind == Kind.DATE
+        ? Times.checkDate(sent + Times.DAYS_TO_2000)
+        : Times.checkTimestamp(Math.addExact(sent, Times.MICROS_TO_2000));
   }
 
   private static String readText(ByteBuffer in) {

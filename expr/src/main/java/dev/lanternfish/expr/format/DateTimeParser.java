@@ -12,12 +12,14 @@ import java.time.Month;
 import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads dates and times in the spellings that PostgreSQL takes with DateStyle ISO, MDY. */
 final class DateTimeParser {
   private static final int MAX_LENGTH = 128;
+  private static final Set<String> INFINITIES = Set.of("infinity", "+infinity", "-infinity");
   private static final String DATE =
       "(?:(?:sun|mon|tue|wed|thu|fri|sat)[a-z]*,? +)?(?:"
           + "(?<first>\\d{1,7}|[a-z]{3,9})(?:[-/.]| +)(?<second>\\d{1,2}|[a-z]{3,9})(?:[-/.]|,? +|,)(?<third>\\d{1,7})(?![\\d:])|(?<packed>\\d{8}))";
@@ -65,8 +67,8 @@ final class DateTimeParser {
         return type.kind() == Kind.DATE ? Times.day(plain) : plain;
       }
       String lower = text.trim().toLowerCase(Locale.ROOT);
-      if (lower.equals("infinity") || lower.equals("-infinity")) {
-        throw SqlException.unsupported("an infinite " + type.unbounded());
+      if (INFINITIES.contains(lower) && type.kind() != Kind.TIME) {
+        return Times.infinity(lower.startsWith("-") ? -1 : 1, type.kind());
       }
       if (lower.length() > MAX_LENGTH) {
         throw Errors.invalidText(type);

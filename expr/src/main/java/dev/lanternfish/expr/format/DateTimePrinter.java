@@ -15,6 +15,9 @@ public final class DateTimePrinter {
     if (kind == Kind.TIME) {
       return appendClock(out, value).toString();
     }
+    if (Times.isInfinite(value, kind)) {
+      return value > 0 ? "infinity" : "-infinity";
+    }
     long local = kind == Kind.TIMESTAMPTZ ? Times.toLocal(value, zone) : value;
     LocalDate date = kind == Kind.DATE ? LocalDate.ofEpochDay(value) : Times.date(local);
     appendPadded(out, Math.abs(Times.calendarYear(date)), 4).append('-');

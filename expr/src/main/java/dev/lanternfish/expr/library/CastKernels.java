@@ -60,10 +60,10 @@ public final class CastKernels {
       return Loops.map(value -> Integers.check(value, to));
     }
     if (from.kind() == Kind.DATE && to.equals(SqlType.TIMESTAMP)) {
-      return Loops.map(Times::startOfDay);
+      return Loops.map(Times::midnight);
     }
     if (from.kind() == Kind.TIMESTAMP && to.equals(SqlType.DATE)) {
-      return Loops.map(Times::day);
+      return Loops.map(Times::toDate);
     }
     return Kernel.byRow(row -> cast(row.value(0), from, to, explicit, row.batch().context()));
   }
@@ -84,6 +84,9 @@ public final class CastKernels {
       boolean explicit,
       StatementContext context) {
     if (value == null) {
+      return null;
+    }
+    if (to.kind() == Kind.TIME && value instanceof Long timestamp && Times.isInfinite(timestamp)) {
       return null;
     }
     if (to.kind() != Kind.ARRAY) {
@@ -149,7 +152,7 @@ public final class CastKernels {
               ? Floats.toNumeric(real, from.kind())
               : BigDecimal.valueOf((Long) value);
       case INTERVAL -> new Interval(0, 0, (Long) value);
-      case DATE -> Times.day(toLocal(value, from, zone));
+      case DATE -> Times.toDate(toLocal(value, from, zone));
       case TIME -> Times.timeOfDay(toLocal(value, from, zone));
       case TIMESTAMP -> toLocal(value, from, zone);
       case TIMESTAMPTZ -> Times.toInstant(toLocal(value, from, zone), zone);
@@ -173,7 +176,7 @@ public final class CastKernels {
 
   private static long toLocal(Object value, SqlType from, ZoneId zone) {
     return switch (from.kind()) {
-      case DATE -> Times.startOfDay((Long) value);
+      case DATE -> Times.midnight((Long) value);
       case TIMESTAMPTZ -> Times.toLocal((Long) value, zone);
       case INTERVAL -> ((Interval) value).micros();
       default -> (Long) value;

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.library;
 
 import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.CalendarUnit;
@@ -42,15 +43,16 @@ final class DateTimeFunctions {
           "age(" + type + ") interval",
           row -> age(Times.startOfDay(Times.day(localNow(row))), local(row, 0)));
     }
-    for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
-      library.add("isfinite(" + type + ") bool", _ -> true);
+    for (String type : List.of("date", "timestamp", "timestamptz")) {
+      library.add(
+          "isfinite(" + type + ") bool",
+          row -> !Times.isInfinite(row.whole(0), row.type(0).kind()));
     }
+    library.add("isfinite(interval) bool", _ -> true);
     library.add("justify_hours(interval) interval", row -> Intervals.justifyHours(row.interval(0)));
     library.add("justify_days(interval) interval", row -> Intervals.justifyDays(row.interval(0)));
     library.add("justify_interval(interval) interval", row -> Intervals.justify(row.interval(0)));
-    library.add(
-        "to_timestamp(float8) timestamptz",
-        row -> Times.checkTimestamp(Floats.toLong(row.real(0) * Times.MICROS_PER_SECOND)));
+    library.add("to_timestamp(float8) timestamptz", row -> ofSeconds(row.real(0)));
     library.add("make_date(int4, int4, int4) date", DateTimeFunctions::makeDate);
     library.add(
         "make_time(int4, int4, float8) time",
@@ -76,6 +78,12 @@ final class DateTimeFunctions {
     return Times.toLocal(row.whole(index), Times.zoneOf(row.type(index), row.zone()));
   }
 
+  private static long ofSeconds(double seconds) {
+    return Double.isInfinite(seconds)
+        ? Times.infinity(seconds > 0 ? 1 : -1, Kind.TIMESTAMPTZ)
+        : Times.checkTimestamp(Floats.toLong(seconds * Times.MICROS_PER_SECOND));
+  }
+
   private static long localNow(Row row) {
     return Times.toLocal(Times.micros(row.batch().context().now()), row.zone());
   }
@@ -92,6 +100,9 @@ final class DateTimeFunctions {
 
   /** Subtracts field by field. Days are borrowed at the length of the earlier date's month. */
   private static Interval age(long later, long earlier) {
+    if (Times.isInfinite(later) || Times.isInfinite(earlier)) {
+      throw Errors.infiniteDifference();
+    }
     if (later < earlier) {
       return Intervals.negate(age(earlier, later));
     }

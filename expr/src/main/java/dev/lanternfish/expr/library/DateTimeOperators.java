@@ -3,6 +3,7 @@ package dev.lanternfish.expr.library;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.value.Times;
 import java.time.ZoneOffset;
@@ -16,15 +17,12 @@ final class DateTimeOperators {
   private DateTimeOperators() {}
 
   static void declare(Library library) {
-    for (String operands : List.of("date, int4", "int4, date")) {
-      library.addKernel("+(" + operands + ") date", Loops.zip((a, b) -> Times.checkDate(a + b)));
-    }
-    library.addKernel("-(date, int4) date", Loops.zip((a, b) -> Times.checkDate(a - b)));
-    library.addKernel("-(date, date) int4", Loops.zip((a, b) -> a - b));
-    library.addKernel(
-        "+(date, time) timestamp", Loops.zip((date, time) -> Times.startOfDay(date) + time));
-    library.addKernel(
-        "+(time, date) timestamp", Loops.zip((time, date) -> Times.startOfDay(date) + time));
+    library.addKernel("+(date, int4) date", Loops.zip(DateTimeOperators::plusDays));
+    library.addKernel("+(int4, date) date", Loops.zip((days, date) -> plusDays(date, days)));
+    library.addKernel("-(date, int4) date", Loops.zip((date, days) -> plusDays(date, -days)));
+    library.addKernel("-(date, date) int4", Loops.zip(DateTimeOperators::daysBetween));
+    library.addKernel("+(date, time) timestamp", Loops.zip(DateTimeOperators::at));
+    library.addKernel("+(time, date) timestamp", Loops.zip((time, date) -> at(date, time)));
     library.add("-(time, time) interval", row -> new Interval(0, 0, row.whole(0) - row.whole(1)));
     for (String type : List.of("timestamp", "timestamptz")) {
       library.add(
@@ -60,6 +58,21 @@ final class DateTimeOperators {
         row -> Intervals.scale(row.interval(1), part -> part * row.real(0)));
     library.add(
         "/(interval, float8) interval", row -> Intervals.divide(row.interval(0), row.real(1)));
+  }
+
+  private static long plusDays(long date, long days) {
+    return Times.isInfiniteDate(date) ? date : Times.checkDate(date + days);
+  }
+
+  private static long daysBetween(long later, long earlier) {
+    if (Times.isInfiniteDate(later) || Times.isInfiniteDate(earlier)) {
+      throw Errors.infiniteDifference();
+    }
+    return later - earlier;
+  }
+
+  private static long at(long date, long time) {
+    return Times.midnight(date) + (Times.isInfiniteDate(date) ? 0 : time);
   }
 
   private static void declareOverlaps(Library library) {
@@ -108,7 +121,7 @@ final class DateTimeOperators {
     long value = row.whole(index);
     return switch (row.type(index).kind()) {
       case TIME -> Times.timeOfDay(value + Times.timeOfDay(interval.micros()));
-      case DATE -> Times.plus(Times.startOfDay(value), interval, ZoneOffset.UTC);
+      case DATE -> Times.plus(Times.midnight(value), interval, ZoneOffset.UTC);
       default -> Times.plus(value, interval, Times.zoneOf(row.type(index), row.zone()));
     };
   }

@@ -8,6 +8,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.value.Decimals;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.expr.vector.ConstantVector;
@@ -40,6 +41,8 @@ final class Extraction {
           "timezone",
           "timezone_hour",
           "timezone_minute");
+  private static final Set<String> GROWING_FIELDS =
+      Set.of("year", "decade", "century", "millennium", "isoyear", "julian", "epoch");
   private static final Set<String> CLOCK_FIELDS =
       Set.of("microsecond", "millisecond", "second", "minute", "hour");
 
@@ -50,12 +53,49 @@ final class Extraction {
 
   static void declare(Library library) {
     for (String type : List.of("date", "time", "timestamp", "timestamptz")) {
-      library.addKernel("extract(text, " + type + ") numeric", Extraction::extract);
+      library.addKernel("extract(text, " + type + ") numeric", withInfinities(Extraction::extract));
 
-      library.addKernel("date_part(text, " + type + ") float8", Extraction::datePart);
+      library.addKernel(
+          "date_part(text, " + type + ") float8", withInfinities(Extraction::datePart));
     }
     library.add("extract(text, interval) numeric", Extraction::ofInterval);
     library.add("date_part(text, interval) float8", row -> ofInterval(row).doubleValue());
+  }
+
+  /** A batch that holds an infinite value goes a row at a time. */
+  private static Kernel withInfinities(Kernel finite) {
+    return batch -> {
+      Kind kind = batch.argument(1).type().kind();
+      long[] values = batch.argument(1).longs();
+      for (int row = 0; row < batch.size(); row++) {
+        if (Times.isInfinite(values[row], kind)) {
+          return Kernel.byRow(each -> ofOne(each, finite)).apply(batch);
+        }
+      }
+      return finite.apply(batch);
+    };
+  }
+
+  private static @Nullable Object ofOne(Row row, Kernel finite) {
+    SqlType result = row.batch().type();
+    boolean infinite = Times.isInfinite(row.whole(1), row.type(1).kind());
+    List<Vector> arguments =
+        List.of(
+            new ConstantVector(row.type(0), row.value(0), 1),
+            new ConstantVector(row.type(1), infinite ? 0 : row.whole(1), 1));
+    // For an infinite value this only checks that the type has the field.
+    Object field =
+        finite.apply(new Kernel.Batch(arguments, 1, result, row.batch().context())).get(0);
+    if (!infinite) {
+      return field;
+    }
+    if (!GROWING_FIELDS.contains(name(row.text(0)))) {
+      return null;
+    }
+    if (result.kind() == Kind.NUMERIC) {
+      throw Decimals.notFinite();
+    }
+    return row.whole(1) * Double.POSITIVE_INFINITY;
   }
 
   private static DecimalVector extract(Kernel.Batch batch) {

@@ -9,6 +9,7 @@ import dev.lanternfish.expr.template.DateWriter;
 import dev.lanternfish.expr.template.NumberReader;
 import dev.lanternfish.expr.template.NumberTemplate;
 import dev.lanternfish.expr.template.NumberWriter;
+import dev.lanternfish.expr.value.Times;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -26,6 +27,7 @@ final class TemplateFunctions {
           DateTemplate::parse,
           (row, template) ->
               template.tokens().isEmpty()
+                      || (row.value(0) instanceof Long timestamp && Times.isInfinite(timestamp))
                   ? null
                   : DateWriter.write(row.value(0), row.type(0), template, row.zone()));
     }

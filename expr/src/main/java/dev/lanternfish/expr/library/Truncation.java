@@ -56,7 +56,8 @@ final class Truncation {
         Row row = new Row(batch, position);
         truncate = truncation(unit(row.text(0)), Times.zoneOf(batch.type(), row.zone(2)));
       }
-      result[position] = truncate.applyAsLong(values[position]);
+      long value = values[position];
+      result[position] = Times.isInfinite(value) ? value : truncate.applyAsLong(value);
     }
     return batch.result(result);
   }
@@ -104,6 +105,12 @@ final class Truncation {
   }
 
   private static long bin(Interval stride, long source, long origin) {
+    if (Times.isInfinite(source)) {
+      return source;
+    }
+    if (Times.isInfinite(origin)) {
+      throw Errors.infiniteDifference();
+    }
     if (stride.months() != 0) {
       throw SqlException.unsupported("binning into intervals that contain months or years");
     }

@@ -39,6 +39,11 @@ public final class Errors {
     return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
   }
 
+  public static SqlException infiniteDifference() {
+    return new SqlException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates or timestamps");
+  }
+
   public static SqlException fieldOutOfRange() {
     return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range");
   }

@@ -37,6 +37,9 @@ public final class Intervals {
   }
 
   public static Interval between(long start, long end) {
+    if (Times.isInfinite(start) || Times.isInfinite(end)) {
+      throw Errors.infiniteDifference();
+    }
     long micros = Math.subtractExact(end, start);
     return new Interval(0, (int) (micros / Times.MICROS_PER_DAY), micros % Times.MICROS_PER_DAY);
   }

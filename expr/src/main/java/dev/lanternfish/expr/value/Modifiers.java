@@ -19,6 +19,7 @@ public final class Modifiers {
       case Interval interval when rounds ->
           new Interval(
               interval.months(), interval.days(), Times.round(interval.micros(), type.precision()));
+      case Long micros when rounds && Times.isInfinite(micros) -> micros;
       // A tie rounds away from the moment that PostgreSQL counts from.
       case Long micros when rounds && type.kind() != Kind.TIME ->
           Times.round(micros - Times.MICROS_TO_2000, type.precision()) + Times.MICROS_TO_2000;

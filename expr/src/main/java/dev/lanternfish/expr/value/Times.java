@@ -19,12 +19,34 @@ public final class Times {
   public static final long DAYS_TO_2000 = 10_957;
   public static final long MICROS_TO_2000 = DAYS_TO_2000 * MICROS_PER_DAY;
 
+  /** 'infinity' as a timestamp, and negated '-infinity'. DuckDB's Parquet files hold the same. */
+  public static final long INFINITY = Long.MAX_VALUE;
+
+  public static final long INFINITE_DATE = Integer.MAX_VALUE;
+
   /** The first day of the Julian count, in 4714 BC. */
   private static final long FIRST_DAY = -2_440_588;
 
   private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
 
   private Times() {}
+
+  public static boolean isInfinite(long timestamp) {
+    return Math.abs(timestamp) == INFINITY;
+  }
+
+  public static boolean isInfiniteDate(long date) {
+    return Math.abs(date) == INFINITE_DATE;
+  }
+
+  public static boolean isInfinite(long value, Kind kind) {
+    return kind == Kind.DATE ? isInfiniteDate(value) : isInfinite(value);
+  }
+
+  /** The infinite date or timestamp that has this sign. */
+  public static long infinity(long sign, Kind kind) {
+    return Long.signum(sign) * (kind == Kind.DATE ? INFINITE_DATE : INFINITY);
+  }
 
   public static long checkDate(long days) {
     if (days < FIRST_DAY || days > LAST_DAY) {
@@ -34,7 +56,7 @@ public final class Times {
   }
 
   public static long checkTimestamp(long micros) {
-    if (micros < FIRST_DAY * MICROS_PER_DAY) {
+    if (micros < FIRST_DAY * MICROS_PER_DAY || micros == INFINITY) {
       throw Errors.outOfRange(SqlType.TIMESTAMP);
     }
     return micros;
@@ -62,6 +84,16 @@ public final class Times {
     return Math.multiplyExact(days, MICROS_PER_DAY);
   }
 
+  /** A date as a timestamp. */
+  public static long midnight(long date) {
+    return isInfiniteDate(date) ? infinity(date, Kind.TIMESTAMP) : startOfDay(date);
+  }
+
+  /** A timestamp as a date. */
+  public static long toDate(long timestamp) {
+    return isInfinite(timestamp) ? infinity(timestamp, Kind.DATE) : day(timestamp);
+  }
+
   public static long day(long micros) {
     return Math.floorDiv(micros, MICROS_PER_DAY);
   }
@@ -87,7 +119,9 @@ public final class Times {
 
   /** What the zone's clocks show at an instant. */
   public static long toLocal(long instant, ZoneId zone) {
-    return Math.addExact(instant, offsetAt(instant, zone).getTotalSeconds() * MICROS_PER_SECOND);
+    return isInfinite(instant)
+        ? instant
+        : Math.addExact(instant, offsetAt(instant, zone).getTotalSeconds() * MICROS_PER_SECOND);
   }
 
   /**
@@ -95,6 +129,9 @@ public final class Times {
    * readings.
    */
   public static long toInstant(long local, ZoneId zone) {
+    if (isInfinite(local)) {
+      return local;
+    }
     if (zone instanceof ZoneOffset fixed) {
       return Math.subtractExact(local, fixed.getTotalSeconds() * MICROS_PER_SECOND);
     }
@@ -107,6 +144,9 @@ public final class Times {
 
   /** Adds the months, then the days, on the zone's calendar, and then the time. */
   public static long plus(long instant, Interval interval, ZoneId zone) {
+    if (isInfinite(instant)) {
+      return instant;
+    }
     long result = instant;
     if (interval.months() != 0) {
       long local = toLocal(result, zone);

@@ -1,4 +1,6 @@
 package dev.lanternfish.expr.format;
+import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.format.BinaryFormat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +34,10 @@ class BinaryFormatTest {
       numeric | 100000000 | 00010002000000000001
       numeric | 12345678901234567890.1 | 000600040000000104d2162e23340d801ed203e8
       date | 1999-12-31 | ffffffff
+      date | infinity | 7fffffff
+      date | -infinity | 80000000
+      timestamp | infinity | 7fffffffffffffff
+      timestamptz | -infinity | 8000000000000000
       time | 04:05:06.5 | 000000036c9361a0
       timestamp | 2024-02-29 01:02:03 | 0002b5799374d8c0
       timestamptz | 1969-01-01 00:00:00+00 | fffc865038b44000

@@ -28,6 +28,7 @@ final class Findings {
   private long terms;
   private int sources;
   private int volatileCalls;
+  private int outerReads;
   private int arbitraryChoices;
 
   Findings(Set<String> unsteadyCtes) {
@@ -120,6 +121,15 @@ final class Findings {
   /** Numbers the calls that are written alike but are each a sample of their own. */
   int nextSample(Term call) {
     return samples.merge(call, 1, Integer::sum);
+  }
+
+  /** Notes that a query reads a column of a query around it. */
+  void noteOuterRead() {
+    outerReads++;
+  }
+
+  int outerReads() {
+    return outerReads;
   }
 
   void noteVolatileCall() {

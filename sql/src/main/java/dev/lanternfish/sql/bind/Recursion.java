@@ -61,6 +61,7 @@ final class Recursion {
     int readsBefore = scope.columnReads();
     Output first = round(0);
     int choicesBefore = findings.arbitraryChoices();
+    int outerReadsBefore = findings.outerReads();
     Output second = stepFrom(first);
     if (selfReferences == 0) {
       return Optional.empty();
@@ -73,7 +74,7 @@ final class Recursion {
     }
     Optional<Output> iterated =
         kind == Rel.SetKind.UNION_ALL
-            ? RowByRow.of(first, fitted(second, first))
+            ? RowByRow.of(first, fitted(second, first), findings.outerReads() > outerReadsBefore)
             : Optional.empty();
     if (iterated.isPresent()) {
       return iterated.map(this::inRoundOrder);

@@ -9,17 +9,14 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.SortItem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** What happens to the select list's rows: DISTINCT, ORDER BY, OFFSET and LIMIT. */
 final class ResultBinder {
@@ -114,17 +111,17 @@ final class ResultBinder {
   }
 
   private Rel limit(Rel input, List<Ordering> order, List<Term> values) {
-    long offset =
-        count(limits.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
-            .orElse(0L);
-    long count =
-        count(limits.count(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
-            .orElse(Long.MAX_VALUE);
+    RowCounts counts = new RowCounts(limits, scope);
     Rel rel = input;
     if (limits.withTies() && order.isEmpty()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
     }
+    if (!counts.areConstant()) {
+      return limitByNumbering(input, order, breakTies(order, values), counts);
+    }
+    long offset = counts.offset();
+    long count = counts.count();
     if (limits.withTies() && count > 0) {
       Variable rank = new Variable("rank", SqlType.BIGINT);
       rel = Windows.numbering(rel, "rank", new Windows.Arrangement(List.of(), order), rank);
@@ -139,6 +136,20 @@ final class ResultBinder {
     return limited ? new Rel.Limit(rel, offset, count) : rel;
   }
 
+  private Rel limitByNumbering(
+      Rel input, List<Ordering> order, List<Ordering> keys, RowCounts counts) {
+    Variable position = new Variable("position", SqlType.BIGINT);
+    Rel rel =
+        Windows.numbering(input, "row_number", new Windows.Arrangement(List.of(), keys), position);
+    Variable rank = position;
+    if (limits.withTies()) {
+      rank = new Variable("rank", SqlType.BIGINT);
+      rel = Windows.numbering(rel, "rank", new Windows.Arrangement(List.of(), order), rank);
+    }
+    return new Rel.Sort(
+        counts.keep(rel, position, rank), List.of(new Ordering(position, false, false)));
+  }
+
   /** The order by which some rows are chosen, made total if they must be chosen alike again. */
   private List<Ordering> breakTies(List<Ordering> order, List<Term> values) {
     scope.findings().noteArbitraryChoice();
@@ -150,23 +161,5 @@ final class ResultBinder {
         order,
         typing.tieBreakers(
             values.stream().flatMap(Terms::inputs).filter(input -> !sorted.contains(input))));
-  }
-
-  private Optional<Long> count(@Nullable Expression written, String clause, SqlState ifNegative) {
-    if (written == null) {
-      return Optional.empty();
-    }
-    Term term = typing.required(scope.in(Clause.LIMIT).bind(written), SqlType.BIGINT, clause);
-    if (scope.source().fields().stream()
-        .anyMatch(field -> Terms.inputs(term).anyMatch(field.value()::equals))) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "argument of " + clause + " must not contain variables");
-    }
-    Long count = (Long) typing.constant(term, "a " + clause);
-    if (count != null && count < 0) {
-      throw new SqlException(ifNegative, clause + " must not be negative");
-    }
-    return Optional.ofNullable(count);
   }
 }

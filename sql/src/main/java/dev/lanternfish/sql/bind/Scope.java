@@ -157,6 +157,7 @@ record Scope(
   private Term read(Field field, Scope owner) {
     for (Scope passed = this; passed != owner; passed = requireNonNull(passed.outer)) {
       passed.level.noteReference(false);
+      findings().noteOuterRead();
     }
     owner.level.noteReference(true);
     Term value = findings().read(field);
