@@ -132,8 +132,10 @@ class DialectTest {
       for (String unit : List.of("year", "month", "day", "hour")) {
         String create = "CREATE TABLE by_" + unit + " (at timestamptz)";
         assertThat(both.reference(create).message()).isEmpty();
-        assertThat(both.ours(create + " WITH (partitioning = '" + unit + "(at)')").message()).isEmpty();
-        String insert = "INSERT INTO by_" + unit + " VALUES ('infinity'), ('-infinity'), ('2026-03-01Z')";
+        assertThat(both.ours(create + " WITH (partitioning = '" + unit + "(at)')").message())
+            .isEmpty();
+        String insert =
+            "INSERT INTO by_" + unit + " VALUES ('infinity'), ('-infinity'), ('2026-03-01Z')";
         if (unit.equals("hour")) {
           assertThat(both.ours(insert).state()).isEqualTo("0A000");
         } else {
@@ -147,7 +149,7 @@ class DialectTest {
     }
   }
 
-@Test
+  @Test
   void whatIsMissingIsRefusedAsUnsupported() throws Exception {
     try (SideBySide both = connect("public")) {
       for (String sql : statements("unsupported")) {

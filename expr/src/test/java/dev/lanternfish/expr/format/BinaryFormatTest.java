@@ -1,6 +1,4 @@
 package dev.lanternfish.expr.format;
-import dev.lanternfish.expr.format.TextFormat;
-import dev.lanternfish.expr.format.BinaryFormat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,9 +1,9 @@
 package dev.lanternfish.tables.iceberg;
-import dev.lanternfish.expr.value.Times;
-import dev.lanternfish.core.SqlException;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.spi.Page;
@@ -30,12 +30,15 @@ final class Partitioner {
     for (PartitionField field : spec.fields()) {
       NestedField source = schema.iceberg().findField(field.sourceId());
       int channel = schema.indexOf(source.name());
- Function<Object, Object> transform = ((Transform<Object, Object>) field.transform()).bind(source.type());
+      Function<Object, Object> transform =
+          ((Transform<Object, Object>) field.transform()).bind(source.type());
       parts.add(
           new Part(
               channel,
               schema.type(channel),
-              field.transform().toString().equals("hour") ? transform.compose(Partitioner::checkHour) : transform));
+              field.transform().toString().equals("hour")
+                  ? transform.compose(Partitioner::checkHour)
+                  : transform));
     }
   }
 
@@ -63,7 +66,8 @@ final class Partitioner {
 
   /** Iceberg counts hours in 32 bits. A row whose count wrapped around would be pruned wrongly. */
   private static Object checkHour(Object timestamp) {
-    if ((Long) timestamp / Times.MICROS_PER_HOUR > Integer.MAX_VALUE || Times.isInfinite((Long) timestamp)) {
+    if ((Long) timestamp / Times.MICROS_PER_HOUR > Integer.MAX_VALUE
+        || Times.isInfinite((Long) timestamp)) {
       throw SqlException.unsupported("partitioning an infinite or very distant timestamp by hour");
     }
     return timestamp;
