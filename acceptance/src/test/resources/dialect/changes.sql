@@ -39,3 +39,7 @@ MERGE INTO stock USING (VALUES (4, 1), (4, 2)) v (n, m) ON id = n WHEN MATCHED A
 MERGE INTO stock USING agents ON id = agent WHEN NOT MATCHED THEN INSERT VALUES (agent)
 MERGE INTO stock USING agents ON id = agent WHEN MATCHED THEN DELETE WHEN MATCHED THEN DELETE
 DELETE FROM stock
+UPDATE stock SET (amount, label) = (SELECT price, left(status, 8) FROM tickets t WHERE t.id = stock.id % 7)
+UPDATE stock SET (label, amount) = (SELECT 'n' || count(*), max(price) FROM tickets t WHERE t.id < stock.id) WHERE id % 2 = 0
+UPDATE stock SET (amount, label) = (SELECT price, 'x' FROM tickets)
+UPDATE stock SET (amount, label) = (SELECT 1, 'x', 2)

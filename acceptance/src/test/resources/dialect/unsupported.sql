@@ -38,7 +38,6 @@ SELECT ARRAY['tickets'::regclass]::text
 SELECT (ARRAY[1, 2])[1:2][1:1]
 SELECT regexp_match('ab', '(?:a|ab)??(b?)')
 SELECT to_char(12, 'RN')
-SELECT jsonb_path_query('[1]', '$.size()')
 SELECT CASE floor(random() * 2) WHEN 0 THEN id + 1 WHEN 1 THEN id END FROM tickets
 SELECT count(*) FROM unicode.public.tickets
 SELECT '2026.064'::date
@@ -54,3 +53,7 @@ SELECT interval 'P0001-02-03T04:05:06'
 SELECT * FROM current_date
 SELECT to_regproc('now')
 SELECT extract(year FROM 'infinity'::date)
+SELECT 5::bit(8)::int
+UPDATE nothing SET (n) = (SELECT random())
+SELECT jsonb_path_query('-1', '$.abs()')
+SELECT 'a'::text @@ 'a'

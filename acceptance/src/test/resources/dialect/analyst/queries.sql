@@ -121,3 +121,12 @@ SELECT id FROM orders o LIMIT (SELECT o.id)
 WITH RECURSIVE spine AS (SELECT min(d) AS day FROM wide UNION ALL SELECT day + (SELECT 1) FROM spine WHERE day < (SELECT max(d) FROM wide)) SELECT * FROM spine
 WITH RECURSIVE top AS (SELECT 40 AS n), r (i, a) AS (SELECT id, 0 FROM users WHERE id < 3 UNION ALL SELECT i + 1, (SELECT n FROM top) FROM r WHERE i < (SELECT n FROM top)) SELECT * FROM r
 WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE (SELECT count(*) FROM users WHERE id > i * 10) > 0) SELECT * FROM r
+SELECT i, hashtext(left(repeat('é' || md5(i::text), 2), i)), abs(hashtext(i::text)) % 10 FROM generate_series(0, 60) i
+SELECT ('x' || md5(email))::bit(64)::bigint, ('x' || substr(md5(email), 1, 8))::bit(32)::int, ('X' || left(md5(email), id % 9))::bit(30)::bigint, '101'::bit(5)::int, 'b11'::bit(1)::int, NULL::text::bit(4)::int FROM users
+SELECT sum(DISTINCT CAST(floor(u.id * 1000000.0) AS decimal(65,0)) + ('x' || md5(u.id::varchar))::bit(64)::bigint::decimal(65,0) * 18446744073709551616) FROM users u JOIN orders o ON o.user_id = u.id
+SELECT ('x' || email)::bit(8)::int FROM users
+SELECT ('x' || md5(email))::bit(33)::int FROM users
+SELECT a.id, b.id, a IS DISTINCT FROM b, a.* IS NOT DISTINCT FROM b.*, ROW(a.*) IS DISTINCT FROM ROW(b.*), (a.*, 1) = (b.*, 1), ROW(a.*, 'x')::text FROM (SELECT id, manager FROM users WHERE id < 9) a FULL JOIN (SELECT id, nullif(manager, 2) FROM users WHERE id BETWEEN 2 AND 11) b ON a.id = b.id
+SELECT a IS DISTINCT FROM b FROM (SELECT NULL::int) a LEFT JOIN (SELECT NULL::int) b ON false
+SELECT a IS DISTINCT FROM b FROM (SELECT 1) a, (SELECT 'x') b
+SELECT array_to_json(array_agg(x ORDER BY id)), to_jsonb(array_agg(x ORDER BY id DESC) FILTER (WHERE id > 1)), to_json(array_agg((id, email) ORDER BY id)) FROM (SELECT id, email, signup FROM users WHERE id < 4) x

@@ -15,6 +15,7 @@ public final class Builtins {
     StringFunctions.declare(LIBRARY);
     Quoting.declare(LIBRARY);
     ByteFunctions.declare(LIBRARY);
+    Bucketing.declare(LIBRARY);
     RegexFunctions.declare(LIBRARY);
     DateTimeOperators.declare(LIBRARY);
     DateTimeFunctions.declare(LIBRARY);

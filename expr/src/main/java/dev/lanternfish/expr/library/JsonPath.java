@@ -4,29 +4,34 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.regex.Regex;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The common part of the SQL/JSON path language, in lax mode: members, elements, and filters that
- * compare.
+ * compare or match.
  */
 final class JsonPath {
   private static final int MAX_LENGTH = 500;
   private static final Pattern TOKEN =
       Pattern.compile(
-          "\\G\\s*(\"(?:[^\"\\\\]|\\\\[\"\\\\/bfnrt])*+\"|-?(?:0|[1-9]\\d*)(?:\\.\\d+)?(?![\\w.])|[a-zA-Z_]\\w*|&&|\\|\\||[<>=!]=|<>|\\$(?![\\w\"])|[<>@.*\\[\\]()?!])");
+          "\\G\\s*(\"(?:[^\"\\\\]|\\\\[\"\\\\/bfnrt])*+\"|-?(?:0|[1-9]\\d*)(?:\\.\\d+)?(?![\\w.])|[a-zA-Z_]\\w*|&&|\\|\\||[<>=!]=|<>|\\*\\*|\\$(?![\\w\"])|[<>@.,*\\[\\]()?!])");
 
   /** The items that a part of a path gives for the whole value and the current item. */
   private interface Items {
@@ -40,8 +45,10 @@ final class JsonPath {
 
   private final Deque<String> tokens = new ArrayDeque<>();
   private final Items path;
+  private int openFilters;
 
-  JsonPath(String text) {
+  /** A path gives items. A predicate gives one: true, false or null. */
+  private JsonPath(String text, boolean predicate) {
     String stripped = text.strip();
     int end = 0;
     for (Matcher token = TOKEN.matcher(stripped);
@@ -50,8 +57,13 @@ final class JsonPath {
       tokens.add(token.group(1));
     }
     accept("lax");
-    expect("$");
-    path = steps((root, _) -> Stream.of(root));
+    if (predicate) {
+      Condition condition = joined("||");
+      path = (root, current) -> Stream.of(String.valueOf(condition.test(root, current)));
+    } else {
+      expect("$");
+      path = steps((root, _) -> Stream.of(root));
+    }
     if (end < stripped.length() || !tokens.isEmpty()) {
       throw refusal();
     }
@@ -59,12 +71,14 @@ final class JsonPath {
 
   static void declare(Library library) {
     library.addSet(
-        "jsonb_path_query(jsonb, text) jsonb", row -> new JsonPath(row.text(1)).items(row));
+        "jsonb_path_query(jsonb, text) jsonb", row -> new JsonPath(row.text(1), false).items(row));
     BiConsumer<String, Function<Stream<String>, @Nullable Object>> add =
         (declaration, result) ->
             library.addKernel(
                 declaration,
-                Kernel.withParsed(JsonPath::new, (row, path) -> result.apply(path.items(row))));
+                Kernel.withParsed(
+                    text -> new JsonPath(text, false),
+                    (row, path) -> result.apply(path.items(row))));
     add.accept(
         "jsonb_path_query_first(jsonb, text) jsonb", items -> items.findFirst().orElse(null));
     add.accept(
@@ -72,6 +86,17 @@ final class JsonPath {
         items -> items.collect(Collectors.joining(", ", "[", "]")));
     add.accept("jsonb_path_exists(jsonb, text) bool", items -> items.findAny().isPresent());
     library.alias("@?", "jsonb_path_exists");
+    library.addKernel(
+        "jsonb_path_match(jsonb, text) bool",
+        Kernel.withParsed(
+            text -> new JsonPath(text, true),
+            (row, path) ->
+                path.items(row)
+                    .filter(item -> !item.equals("null"))
+                    .map(Boolean::valueOf)
+                    .findAny()
+                    .orElse(null)));
+    library.alias("@@", "jsonb_path_match");
   }
 
   private Stream<String> items(Row row) {
@@ -85,6 +110,13 @@ final class JsonPath {
           : accept("?") ? steps(then(start, filter())) : start;
     }
     String key = next();
+    if (key.equals("**")) {
+      return steps(then(start, (_, item) -> descendants(item)));
+    }
+    if (accept("(")) {
+      expect(")");
+      return steps(then(start, method(key)));
+    }
     if (!key.matches("(?s)[*\"a-zA-Z_].*")) {
       throw refusal();
     }
@@ -104,21 +136,58 @@ final class JsonPath {
     return (root, current) -> first.of(root, current).flatMap(item -> second.of(root, item));
   }
 
-  private Items subscript() {
-    String index = next();
-    expect("]");
-    if (!index.matches("\\*|last|\\d{1,9}")) {
-      throw refusal();
-    }
-    return switch (index) {
-      case "*" -> (_, item) -> unwrapped(item);
-      case "last" -> (_, item) -> unwrapped(item).reduce((_, later) -> later).stream();
-      default -> (_, item) -> unwrapped(item).skip(Integer.parseInt(index)).limit(1);
+  private static Stream<String> descendants(String item) {
+    return Stream.concat(
+        Stream.of(item),
+        JsonText.isContainer(item)
+            ? JsonText.parts(item).stream().flatMap(part -> descendants(part.json()))
+            : Stream.empty());
+  }
+
+  private static Items method(String name) {
+    return switch (name) {
+      case "size" -> (_, item) -> Stream.of(Long.toString(unwrapped(item).count()));
+      case "type" ->
+          (_, item) ->
+              Stream.of(JsonText.quote(JsonText.shape(item).name().toLowerCase(Locale.ROOT)));
+      default -> throw refusal();
     };
   }
 
+  private Items subscript() {
+    Items elements = accept("*") ? (_, item) -> unwrapped(item) : ranges();
+    expect("]");
+    return elements;
+  }
+
+  private Items ranges() {
+    IntUnaryOperator first = index();
+    IntUnaryOperator last = accept("to") ? index() : first;
+    Items rest = accept(",") ? ranges() : (_, _) -> Stream.empty();
+    return (root, item) -> {
+      List<String> elements = unwrapped(item).toList();
+      int size = elements.size();
+      return Stream.concat(
+          IntStream.rangeClosed(
+                  Math.max(0, first.applyAsInt(size)), Math.min(size - 1, last.applyAsInt(size)))
+              .mapToObj(elements::get),
+          rest.of(root, item));
+    };
+  }
+
+  /** From an array's size, a place in it. */
+  private IntUnaryOperator index() {
+    String index = next();
+    if (!index.matches("last|\\d{1,9}")) {
+      throw refusal();
+    }
+    return size -> index.equals("last") ? size - 1 : Integer.parseInt(index);
+  }
+
   private Items filter() {
+    openFilters++;
     Condition condition = parenthesized();
+    openFilters--;
     return (root, item) ->
         unwrapped(item).filter(each -> Boolean.TRUE.equals(condition.test(root, each)));
   }
@@ -157,6 +226,19 @@ final class JsonPath {
       return parenthesized();
     }
     Items left = operand();
+    if (accept("starts")) {
+      expect("with");
+      String prefix = string();
+      return ofStrings(left, text -> text.startsWith(prefix));
+    }
+    if (accept("like_regex")) {
+      String pattern = string();
+      String flags = accept("flag") ? string() : "";
+      if (!flags.matches("i?")) {
+        throw refusal();
+      }
+      return ofStrings(left, Regex.of(pattern, "p" + flags)::isFoundIn);
+    }
     Comparison comparison =
         Comparison.of(
                 switch (next()) {
@@ -179,9 +261,32 @@ final class JsonPath {
             true);
   }
 
+  /** A test of strings, which is unknown for any other item. */
+  private static Condition ofStrings(Items items, Predicate<String> test) {
+    return (root, current) ->
+        decide(
+            items
+                .of(root, current)
+                .flatMap(JsonPath::unwrapped)
+                .map(
+                    item ->
+                        JsonText.shape(item) == Shape.STRING
+                            ? (Boolean) test.test(JsonText.unquote(item))
+                            : null),
+            true);
+  }
+
+  private String string() {
+    String token = next();
+    if (!token.startsWith("\"")) {
+      throw refusal();
+    }
+    return JsonText.unquote(token);
+  }
+
   private Items operand() {
     String token = next();
-    if (token.equals("$") || token.equals("@")) {
+    if (token.equals("$") || (token.equals("@") && openFilters > 0)) {
       return steps((root, current) -> Stream.of(token.equals("$") ? root : current));
     }
     if (!token.matches("(?s)true|false|null|[-\\d\"].*")) {
@@ -233,6 +338,6 @@ final class JsonPath {
 
   private static SqlException refusal() {
     return SqlException.unsupported(
-        "a JSON path with more than members, single elements, wildcards and filters that compare");
+        "a JSON path with more than members, elements, wildcards, size(), type() and filters that compare or match");
   }
 }

@@ -12,13 +12,13 @@ import java.util.List;
 final class Unsupported {
   private static final String NAMES =
       """
-      @@ @@@ <-> -|- ~<~ ~<=~ ~>=~ ~>~ to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_rank ts_rank_cd ts_headline
-      jsonb_path_match jsonb_set_lax
+      @@@ <-> -|- ~<~ ~<=~ ~>=~ ~>~ to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_rank ts_rank_cd ts_headline
+      jsonb_set_lax
       json_populate_record jsonb_populate_record json_populate_recordset jsonb_populate_recordset json_to_record jsonb_to_record json_to_recordset jsonb_to_recordset
       int4range int8range numrange daterange tsrange tstzrange range_agg xmlagg xpath
       to_ascii unistr parse_ident convert set_byte get_bit set_bit bit_count
       sind cosd tand cotd asind acosd atand atan2d asinh acosh atanh erf erfc setseed
-      timeofday nextval currval setval lastval pg_sleep current_time hashtext
+      timeofday nextval currval setval lastval pg_sleep current_time hashtextextended
       has_database_privilege has_schema_privilege has_column_privilege pg_database_size pg_column_size pg_advisory_lock txid_current
       statement_timestamp pg_size_bytes like json_agg_strict jsonb_agg_strict json_object_agg_strict
       jsonb_object_agg_strict json_object_agg_unique jsonb_object_agg_unique pg_input_error_info
@@ -46,6 +46,8 @@ final class Unsupported {
           "to_json(json, bool) json",
           "timezone(text, time) text",
           "jsonb_path_exists(jsonb, text, jsonb, bool?) bool",
+          "jsonb_path_match(jsonb, text, jsonb, bool?) bool",
+          "@@(text, text) bool",
           "jsonb_path_query_first(jsonb, text, jsonb, bool?) jsonb",
           "jsonb_path_query_array(jsonb, text, jsonb, bool?) jsonb",
           "jsonb_path_query(jsonb, text, jsonb, bool?) jsonb",

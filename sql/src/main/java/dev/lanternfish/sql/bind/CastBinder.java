@@ -44,6 +44,18 @@ final class CastBinder {
               .toList();
       return new Term.Special(Expr.Form.ARRAY, elements, type);
     }
+    if (cast.operand()
+            instanceof
+            Expression.Cast(
+                Expression text,
+                TypeName(String name, List<Integer> size, boolean isArray))
+        && name.equals("bit")
+        && !isArray
+        && size.size() == 1
+        && size.getFirst() > 0
+        && (type.kind() == Kind.INTEGER || type.kind() == Kind.BIGINT)) {
+      return throughBits(typing.typed(scope.bind(text)), size.getFirst(), type);
+    }
     RowBinder rows = new RowBinder(scope);
     if (Category.of(type) == Category.STRING && rows.isRow(cast.operand())) {
       return explicit(rows.text(cast.operand()), type);
@@ -51,6 +63,14 @@ final class CastBinder {
     Term operand = scope.bind(cast.operand());
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
+  }
+
+  /** {@code ('x' || md5(id))::bit(64)::bigint}, which BI tools write. It needs no type for bits. */
+  private Term throughBits(Term text, int size, SqlType type) {
+    if (Category.of(text.type()) != Category.STRING) {
+      throw SqlException.unsupported("type bit");
+    }
+    return typing.call("bits_as_" + type.kind().catalogName(), text, Terms.integer(size));
   }
 
   private SqlType resolve(TypeName type) {

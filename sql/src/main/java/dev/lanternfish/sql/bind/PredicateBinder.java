@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +55,24 @@ final class PredicateBinder {
   }
 
   Term isDistinct(Expression.IsDistinct test) {
+    if (scope.hasWholeRow(test.left()) && scope.hasWholeRow(test.right())) {
+      return isDistinct(scope.wholeRow(test.left()), scope.wholeRow(test.right()));
+    }
     return Terms.or(pairs(row(test.left()), row(test.right()), this::isDistinct));
+  }
+
+  /** The row that an outer join did not find is distinct from a row of NULLs. */
+  private Term isDistinct(WholeRow left, WholeRow right) {
+    Function<WholeRow, List<SqlType>> types =
+        row -> row.values().stream().map(value -> value.type().unbounded()).toList();
+    if (!types.apply(left).equals(types.apply(right))) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH, "cannot compare rows whose columns differ in type");
+    }
+    return Terms.or(
+        Terms.concat(
+            List.of(Terms.isDistinct(left.present(), right.present())),
+            pairs(left.values(), right.values(), this::isDistinct)));
   }
 
   private Term isDistinct(Term left, Term right) {
@@ -217,8 +235,9 @@ final class PredicateBinder {
 
   /** A row's fields, or a single value as a row of one. */
   private List<Term> row(Expression expression) {
-    return scope.bindAll(
-        expression instanceof Expression.Row row ? row.fields() : List.of(expression));
+    return expression instanceof Expression.Row row
+        ? new RowBinder(scope).members(row.fields())
+        : List.of(scope.bind(expression));
   }
 
   private List<Term> again(List<Term> terms) {

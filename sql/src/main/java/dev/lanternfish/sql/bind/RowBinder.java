@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** There is no row type. These are the uses of one that reduce to its fields. */
 final class RowBinder {
@@ -51,6 +52,19 @@ final class RowBinder {
       WholeRow row = row(written.getFirst());
       return List.of(row.ifPresent(distinct ? identity(row.values()) : Terms.TRUE));
     }
+    if (function.matches("array_to_json|to_jsonb?")
+        && written.size() == 1
+        && written.getFirst() instanceof Call rows
+        && rows.name().equals("array_agg")
+        && !rows.aggregation().distinct()
+        && rows.arguments().size() == 1
+        && isRow(rows.arguments().getFirst())) {
+      // An array of rows prints as the array of their JSON does.
+      List<Expression> each = List.of(Call.of("to_json", rows.arguments()));
+      return List.of(
+          scope.bind(
+              new Call(rows.function(), each, rows.named(), rows.aggregation(), rows.over())));
+    }
     if (!PRINTING.matcher(function).matches()) {
       return scope.bindAll(written);
     }
@@ -67,13 +81,25 @@ final class RowBinder {
     return expression instanceof Expression.Row || scope.hasWholeRow(expression);
   }
 
+  /** What is written inside ROW(...), where {@code t.*} stands for its columns. */
+  List<Term> members(List<Expression> written) {
+    return written.stream()
+        .flatMap(
+            member ->
+                member instanceof Expression.Star star
+                    ? scope.star(star.qualifier()).stream().map(Field::value)
+                    : Stream.of(scope.bind(member)))
+        .toList();
+  }
+
   private WholeRow row(Expression written) {
     if (!(written instanceof Expression.Row(List<Expression> values))) {
       return scope.wholeRow(written);
     }
+    List<Term> fields = members(values);
     return new WholeRow(
-        IntStream.range(0, values.size())
-            .mapToObj(i -> new Field("f" + (i + 1), scope.bind(values.get(i))))
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> new Field("f" + (i + 1), fields.get(i)))
             .toList(),
         Terms.TRUE);
   }

@@ -126,8 +126,18 @@ final class ChangeParser {
     }
     List<String> columns = tokens.optionalNames();
     tokens.expect("=");
-    if (!(expressions.expression() instanceof Expression.Row(List<Expression> values))) {
-      throw SqlException.unsupported("assigning several columns from anything but a row");
+    Expression source = expressions.expression();
+    if (source instanceof Expression.ScalarQuery(QueryExpression query)) {
+      return IntStream.range(0, columns.size())
+          .mapToObj(
+              i ->
+                  new SetClause(
+                      columns.get(i), new Expression.QueryColumn(query, i, columns.size())))
+          .toList();
+    }
+    if (!(source instanceof Expression.Row(List<Expression> values))) {
+      throw SqlException.unsupported(
+          "assigning several columns from anything but a row or a subquery");
     }
     if (values.size() != columns.size()) {
       throw new SqlException(

@@ -80,6 +80,9 @@ public sealed interface Expression {
 
   record ScalarQuery(QueryExpression query) implements Expression {}
 
+  /** One of the {@code width} columns in {@code SET (a, b) = (SELECT ...)}, counted from 0. */
+  record QueryColumn(QueryExpression query, int index, int width) implements Expression {}
+
   record ArrayQuery(QueryExpression query) implements Expression {}
 
   record ArrayOf(List<Expression> elements) implements Expression {}
