@@ -57,3 +57,7 @@ SELECT 5::bit(8)::int
 UPDATE nothing SET (n) = (SELECT random())
 SELECT jsonb_path_query('-1', '$.abs()')
 SELECT 'a'::text @@ 'a'
+SELECT int4range(1, 3)
+SELECT int4range(1, 3) @> '[1,2)'
+SELECT interval '02:03 0.25 days'
+SELECT '3-5-2026 101112'::timestamp

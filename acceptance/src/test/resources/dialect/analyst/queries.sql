@@ -130,3 +130,17 @@ SELECT a.id, b.id, a IS DISTINCT FROM b, a.* IS NOT DISTINCT FROM b.*, ROW(a.*) 
 SELECT a IS DISTINCT FROM b FROM (SELECT NULL::int) a LEFT JOIN (SELECT NULL::int) b ON false
 SELECT a IS DISTINCT FROM b FROM (SELECT 1) a, (SELECT 'x') b
 SELECT array_to_json(array_agg(x ORDER BY id)), to_jsonb(array_agg(x ORDER BY id DESC) FILTER (WHERE id > 1)), to_json(array_agg((id, email) ORDER BY id)) FROM (SELECT id, email, signup FROM users WHERE id < 4) x
+WITH paid AS (SELECT * FROM orders WHERE status = 'paid') SELECT user_id, sum(amount) AS total INTO TEMP TABLE spenders FROM paid GROUP BY 1 UNION ALL SELECT 0, 0
+SELECT count(*) AS n INTO temp FROM spenders
+SELECT * FROM spenders, temp
+SELECT 1 INTO TEMP spenders
+SELECT * FROM (SELECT 1 INTO nested) s
+WITH v AS (SELECT unnest('{1,2,3,NULL}'::int[]) AS x), r AS (SELECT l.x AS l, u.x AS u, b FROM v l, v u, unnest(ARRAY['[)', '[]', '(]', '()']) b WHERE (l.x > u.x) IS NOT TRUE) SELECT p.*, q.*, int4range(p.l, p.u, p.b) && int4range(q.l, q.u, q.b), int4range(p.l, p.u, p.b) @> int4range(q.l, q.u, q.b), q.l <@ int4range(p.l, p.u, p.b) FROM r p, r q
+WITH v AS (SELECT unnest('{1,2.5,NULL}'::numeric[]) AS x), r AS (SELECT l.x AS l, u.x AS u, b FROM v l, v u, unnest(ARRAY['[)', '[]', '(]', '()']) b WHERE (l.x > u.x) IS NOT TRUE) SELECT p.*, q.*, numrange(p.l, p.u, p.b) && numrange(q.l, q.u, q.b), numrange(p.l, p.u, p.b) @> numrange(q.l, q.u, q.b), q.l <@ numrange(p.l, p.u, p.b) FROM r p, r q
+WITH v AS (SELECT unnest('{-infinity,2026-01-01,2026-01-02,infinity,NULL}'::date[]) AS x), r AS (SELECT l.x AS l, u.x AS u, b FROM v l, v u, unnest(ARRAY['[)', '[]', '(]', '()']) b WHERE (l.x > u.x) IS NOT TRUE) SELECT p.*, q.*, daterange(p.l, p.u, p.b) && daterange(q.l, q.u, q.b), daterange(p.l, p.u, p.b) @> daterange(q.l, q.u, q.b), q.l <@ daterange(p.l, p.u, p.b) FROM r p, r q
+SELECT u.id, count(o.id) FROM users u LEFT JOIN orders o ON tstzrange(u.signup, u.signup + '30 days') @> o.at GROUP BY 1
+SELECT count(*) FROM wide WHERE daterange(d, d + p) && daterange('2026-02-01', '2026-03-01', '[]') AND int8range(i, NULL) <@ int8range(10, NULL)
+SELECT int4range(2, 1) @> 1
+SELECT int4range(1, 2, '[[') @> 1
+SELECT tsrange(NULL, NULL) @> current_date
+SELECT daterange(1, 2) @> current_date

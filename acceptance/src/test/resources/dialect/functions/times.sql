@@ -50,3 +50,4 @@ SELECT instant - now() FROM valid
 SELECT age(local) FROM valid
 SELECT extract(hour FROM 'infinity'::date)
 SELECT 'infinity'::time
+SELECT '05MAR2026'::date, '5march26 10:00'::timestamp

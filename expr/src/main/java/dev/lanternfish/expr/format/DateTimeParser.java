@@ -22,7 +22,7 @@ final class DateTimeParser {
   private static final Set<String> INFINITIES = Set.of("infinity", "+infinity", "-infinity");
   private static final String DATE =
       "(?:(?:sun|mon|tue|wed|thu|fri|sat)[a-z]*,? +)?(?:"
-          + "(?<first>\\d{1,7}|[a-z]{3,9})(?:[-/.]| +)(?<second>\\d{1,2}|[a-z]{3,9})(?:[-/.]|,? +|,)(?<third>\\d{1,7})(?![\\d:])|(?<packed>\\d{8}))";
+          + "(?<first>\\d{1,5}|\\d{6,7}(?! )|[a-z]{3,9})(?:[-/.]| +)(?<second>\\d{1,2}|[a-z]{3,9})(?:[-/.]|,? +|,)(?<third>\\d{1,7})(?![\\d:])|(?<packed>\\d{8}))";
   private static final String CLOCK =
       "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<seconds>\\d{1,2}(?:\\.\\d*)?))? *(?<half>[ap]m\\b)?";
   private static final Pattern SYNTAX =
@@ -40,6 +40,10 @@ final class DateTimeParser {
   /** As in a web server's log: {@code 05/Mar/2026:10:00:00 +0000}. */
   private static final Pattern LOG_DATE = Pattern.compile("^(\\d\\d?/[a-z]{3}/\\d{4}):");
 
+  /** As SAS and Stata write it: {@code 05Mar2026}. */
+  private static final Pattern JOINED_DATE =
+      Pattern.compile("^(\\d\\d?)([a-z]{3,9})(\\d{2,4})(?=$| )");
+
   private static final Pattern PACKED_CLOCK =
       Pattern.compile(
           "^((?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)[t ])?(\\d\\d)(\\d\\d)(\\d\\d)?(?=$|[-.z+ ])");
@@ -47,7 +51,7 @@ final class DateTimeParser {
   /** Days of the year, Julian days and other spellings that only PostgreSQL reads. */
   private static final Pattern RARE =
       Pattern.compile(
-          "\\d{4}[-./ ]?\\d{3}\\b.*|\\d{6}\\b.*|j\\d+.*|.*\\b(allballs|today|tomorrow|yesterday)\\b.*|\\d+:\\d+\\.\\d+");
+          "\\d{4}[-./ ]?\\d{3}\\b.*|(\\d+[-/.]\\w+[-/.]\\d+[t ])?\\d{6}(\\b|[tz]).*|j\\d+.*|.*\\b(allballs|today|tomorrow|yesterday)\\b.*|\\d+:\\d+\\.\\d+");
 
   private final SqlType type;
   private final Matcher parts;
@@ -97,6 +101,10 @@ final class DateTimeParser {
     if (clock.find()
         && (clock.group(1) != null || (type.kind() == Kind.TIME && !text.contains("-")))) {
       return clock.replaceFirst(clock.group(4) == null ? "$1$2:$3" : "$1$2:$3:$4");
+    }
+    Matcher joined = JOINED_DATE.matcher(text);
+    if (joined.find()) {
+      return joined.replaceFirst("$1-$2-$3");
     }
     return text.equals("epoch")
         ? "1970-01-01 00:00z"

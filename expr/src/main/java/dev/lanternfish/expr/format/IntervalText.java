@@ -40,6 +40,7 @@ final class IntervalText {
 
   private final Set<CalendarUnit> seen = EnumSet.noneOf(CalendarUnit.class);
   private Interval sum = Intervals.ZERO;
+  private boolean afterClock;
 
   private IntervalText() {}
 
@@ -104,6 +105,7 @@ final class IntervalText {
       end = part.end();
       String sign = Objects.requireNonNullElse(part.group("sign"), "");
       if (part.group("minutes") != null) {
+        afterClock = true;
         add(sign + Objects.requireNonNullElse(part.group("hours"), "0"), CalendarUnit.HOUR);
         add(sign + below(part.group("minutes"), 60), CalendarUnit.MINUTE);
         add(
@@ -148,6 +150,10 @@ final class IntervalText {
     BigDecimal micros =
         times(amount, unit.length().micros())
             .add(times(days.remainder(BigDecimal.ONE), Times.MICROS_PER_DAY));
+    // PostgreSQL loses this fraction.
+    if (afterClock && days.remainder(BigDecimal.ONE).signum() != 0) {
+      throw SqlException.unsupported("a fraction of a day after the time in an interval");
+    }
     sum =
         Intervals.add(
             sum,

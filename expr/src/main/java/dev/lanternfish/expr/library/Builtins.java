@@ -28,6 +28,7 @@ public final class Builtins {
     JsonPath.declare(LIBRARY);
     ArrayFunctions.declare(LIBRARY);
     Series.declare(LIBRARY);
+    Ranges.declare(LIBRARY);
     Iteration.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);

@@ -43,6 +43,8 @@ final class ExpressionBinder {
       case Expression.Prefix prefix -> typing.call(prefix.operator(), bind(prefix.operand()));
       case Expression.Infix infix when infix.left() instanceof Expression.Row ->
           predicates.rowComparison(infix);
+      case Expression.Infix infix when RangeBinder.applies(infix) ->
+          new RangeBinder(scope).bind(infix);
       case Expression.Infix infix when infix.operator().equals("||") ->
           typing.call("||", printable(infix.left()), printable(infix.right()));
       case Expression.Infix infix ->

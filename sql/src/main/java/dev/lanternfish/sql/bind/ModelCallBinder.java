@@ -5,7 +5,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Casts;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -21,7 +20,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code ai_} functions. */
@@ -179,11 +177,7 @@ final class ModelCallBinder {
   }
 
   private List<Term> arguments(Call call, List<Term> arguments, List<SqlType> types) {
-    boolean fits =
-        arguments.size() == types.size()
-            && IntStream.range(0, types.size())
-                .allMatch(i -> Casts.isImplicit(arguments.get(i).type(), types.get(i)));
-    if (!fits) {
+    if (!Typing.fit(arguments, types)) {
       throw CallBinder.undefined(call.name(), arguments);
     }
     return typing.arguments(arguments, types);

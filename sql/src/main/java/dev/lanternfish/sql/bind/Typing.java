@@ -62,6 +62,13 @@ final class Typing {
         : cast(term, type.unbounded(), CastContext.IMPLICIT);
   }
 
+  /** Whether implicit casts make the terms arguments of these types. */
+  static boolean fit(List<Term> terms, List<SqlType> types) {
+    return terms.size() == types.size()
+        && IntStream.range(0, types.size())
+            .allMatch(i -> Casts.isImplicit(terms.get(i).type(), types.get(i)));
+  }
+
   List<Term> arguments(List<Term> terms, List<SqlType> types) {
     return IntStream.range(0, terms.size())
         .mapToObj(i -> argument(terms.get(i), types.get(i)))

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Rel.SetKind;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.GroupBy;
 import dev.lanternfish.sql.syntax.QueryBody;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,12 @@ final class QueryParser {
   private final Tokens tokens;
   private final ExpressionParser expressions;
   private final FromParser from;
+
+  /** The table of SELECT INTO. */
+  record Into(QualifiedName name, boolean temporary) {}
+
+  /** Set only while the next SELECT is the first of its statement. */
+  private @Nullable Consumer<Into> onInto;
 
   QueryParser(Tokens tokens) {
     this.tokens = tokens;
@@ -85,7 +93,13 @@ final class QueryParser {
         : With.NONE;
   }
 
-  QueryExpression queryAfter(With with) {
+  /** A whole statement's query, whose first SELECT may have an INTO. */
+  QueryExpression statementAfter(With with, Consumer<Into> into) {
+    onInto = tokens.at("select") ? into : null;
+    return queryAfter(with);
+  }
+
+  private QueryExpression queryAfter(With with) {
     QueryBody body = setOperations(this::intersection, "union", "except");
     List<SortItem> orderBy = expressions.optionalOrderBy();
     Limits limits = limits();
@@ -176,6 +190,8 @@ final class QueryParser {
   }
 
   private QueryBody select() {
+    Consumer<Into> into = onInto;
+    onInto = null;
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<Expression> distinctOn =
         distinct && tokens.accept("on")
@@ -183,7 +199,9 @@ final class QueryParser {
             : List.of();
     boolean empty = !distinct && (tokens.atStatementEnd() || tokens.peek().isIn(AFTER_SELECT_LIST));
     List<SelectItem> items = empty ? List.of() : tokens.list(this::selectItem);
-    tokens.refuseAny(Set.of("into"), "SELECT");
+    if (into != null && tokens.accept("into")) {
+      into.accept(into());
+    }
     return new QueryBody.Select(
         distinct,
         distinctOn,
@@ -193,6 +211,15 @@ final class QueryParser {
         tokens.accept("group", "by") ? new GroupByParser(tokens, this).groupBy() : GroupBy.NONE,
         tokens.accept("having") ? expressions.expression() : null,
         tokens.accept("window") ? new WindowParser(tokens, expressions).definitions() : Map.of());
+  }
+
+  private Into into() {
+    tokens.refuse("unlogged");
+    // TEMP with no name after it is itself the name.
+    boolean named = tokens.peek(1).isWordOrName() && !tokens.peek(1).isIn(AFTER_SELECT_LIST);
+    boolean temporary = named && tokens.acceptAny("temp", "temporary");
+    tokens.accept("table");
+    return new Into(tokens.qualifiedName(), temporary);
   }
 
   private SelectItem selectItem() {

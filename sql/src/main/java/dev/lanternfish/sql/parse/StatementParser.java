@@ -118,8 +118,7 @@ public final class StatementParser {
     Token first = tokens.peek();
     With with = queries.with();
     if (!tokens.peek().isIn(QueryParser.CHANGES)) {
-      QueryExpression query = queries.queryAfter(with);
-      return new DataStatement.Query(tokens.textFrom(first), query);
+      return select(first, with);
     }
     ChangeParser changes = new ChangeParser(tokens, queries);
     Change change =
@@ -137,6 +136,23 @@ public final class StatementParser {
       case Change.Delete delete -> new DataStatement.Delete(sql, delete);
       case Change.Merge merge -> new DataStatement.Merge(sql, merge);
     };
+  }
+
+  private DataStatement select(Token first, With with) {
+    List<QueryParser.Into> into = new ArrayList<>();
+    QueryExpression tree = queries.statementAfter(with, into::add);
+    DataStatement.Query query = new DataStatement.Query(tokens.textFrom(first), tree);
+    return into.isEmpty()
+        ? query
+        : new DataStatement.CreateTableAs(
+            query.sql(),
+            into.getFirst().name(),
+            into.getFirst().temporary(),
+            false,
+            List.of(),
+            Map.of(),
+            query,
+            true);
   }
 
   private DataStatement dataOrCreateTableAs(String after) {
