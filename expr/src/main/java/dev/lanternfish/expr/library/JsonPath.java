@@ -1,5 +1,7 @@
 package dev.lanternfish.expr.library;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
@@ -281,7 +283,7 @@ final class JsonPath {
     if (!token.startsWith("\"")) {
       throw refusal();
     }
-    return JsonText.unquote(token);
+    return requireNonNull(JsonText.unquote(token));
   }
 
   private Items operand() {
