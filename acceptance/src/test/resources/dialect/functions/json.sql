@@ -17,6 +17,7 @@ SELECT jsonb_array_length('{}')
 SELECT json_build_object('a')
 SELECT json_build_object(NULL, 1)
 SELECT jsonb_build_object(NULL, 1)
+SELECT jsonb_object_agg(k, 1) FROM (VALUES (NULL::text)) v (k)
 SELECT jsonb_object('{NULL,1}')
 SELECT '1'::json = '1'::json
 SELECT j FROM unnest(ARRAY['null', '[]', '[[]]', '[1]', '{}', '"a"', '1', 'true']::jsonb[]) AS j ORDER BY j

@@ -52,7 +52,8 @@ final class TextFold implements Fold {
     }
     Piece member =
         (arguments, row) ->
-            JsonValues.toKey(arguments.getFirst().get(row), arguments.getFirst().type(), zone)
+            JsonValues.toKey(
+                    function, arguments.getFirst().get(row), arguments.getFirst().type(), zone)
                 + " : "
                 + value.of(arguments, row);
     return new TextFold(member, (_, _) -> ", ", joined -> finish.apply("{ " + joined + " }"));
