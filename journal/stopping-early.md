@@ -13,8 +13,8 @@ row was asked about: 13,500 calls for 10 open tickets with an angry note, where 
 
 The chosen way uses what a driver already knows. After a turn in which no page moved, every row put out has had its
 effect. The driver then walks its operators from the last to the first, and each says how many more rows it needs. Joins
-and filters pass the figure on unchanged, so they needed no code. A join that has spilled asks for everything, and
-a sort just above it restores the order only in that case.
+and filters pass the figure on unchanged, so they needed no code. A sort just above a join restores the order only if
+the join has spilled.
 
 ## Stopping at a group's first match
 Collecting each outer row's inner rows in an array would have made `EXISTS` an ordinary predicate, and several of them
@@ -47,8 +47,8 @@ notes each; the fake `ai_filter` keeps a fifth. These were the worst, and each g
 | `EXCEPT` a query with a model predicate | 30,000 | 36 |
 | a left join to aggregated answers, with `LIMIT 20` | 3,620 | 4 |
 
-Two of them still ask about far more than they need: a window over a model predicate, and `HAVING count(*) >= 5` over
-one, where groups of under five rows could be skipped.
+One of them still asks about far more than it needs: `HAVING count(*) >= 5` over a model predicate,
+where groups of under five rows could be skipped.
 
 ## Shapes that were rewritten to fit the gate
 On 10,000 tickets with three notes each, two workers, and `LIMIT 10`:
@@ -66,7 +66,32 @@ done only where the rows number 20 times the LIMIT. Two other ways were not buil
 the short circuit, but is quadratic in a skewed key and cannot say `NOT EXISTS`. Pacing one gate from another needs the
 numbering, the join and the sort between them to stream in one driver.
 
+## Windows, first rows and aggregated partners
+A list of the shapes that a LIMIT still did not stop was tried on the same 10,000 tickets, with `LIMIT 10`. "Before" is every
+qualifying row or group. Each query's rows were compared with the same query over stored answers.
+
+| query | calls before | after | how |
+|---|---|---|---|
+| `row_number()`, a running total, or `lead` over a model predicate | 10,000 | 52 to 101 | Each function says which row it needs last, so a window puts out rows before its partition ends |
+| `count(*) OVER (PARTITION BY customer)`, ordered by id | 10,000 | 121 | A first run finds the 10 rows, and the second reads only their partitions |
+| `DISTINCT ON (customer)`, or `max` by customer | about 6,700 | 58 to 83 | The gate holds each group's passing rows until the groups before it have left |
+| `FETCH FIRST 10 ROWS WITH TIES` | 10,000 | 69 | The gate lets through the ties of its last row |
+| `LEFT JOIN` with a model in `ON`, ordered by both sides | 30,000 | 44 | Join on the rest, and let a window over each left row pad it if no pair passes |
+| a correlated count `>= 2` | 30,000 | 398 | Join first, and aggregate by left row |
+| a join on an answer, 1 million rows to 5 million (400 MB) | 1,000,000 | 70, in 2.7 s | A spilled join works in rounds. With 1 row in 1,000 matching: 12,921 calls in 12 s |
+
+Having the call operator keep its order inside the gate would have needed no new operator. But then one slow answer holds up
+the feedback of every group. Not built.
+
+The correlated count was first rewritten where the calls are deferred. By then decorrelation had copied the outer rows, with
+their own model predicate, into the subquery: 10,459 calls, and 30,000 for `LATERAL`. Rewriting before decorrelation gave 851 and 384.
+
+`max(created_at) ... GROUP BY customer ORDER BY 2 DESC LIMIT 10` still costs 6,738 calls. It needs an operator that keeps the first row
+of each key without sorting by the key. Two `EXISTS` under `OR` still cost 24,317.
+
 ## What went wrong
+- Sorting a paced aggregate's rows by the `ORDER BY` gave a wrong count for `ORDER BY scale(k)`, since 18 and 18.00 are one group. A
+  computed key is now left out if it uses a type whose equal values can differ.
 - Pacing an aggregate made `GROUP BY date_trunc('month', ...) LIMIT 100` take over 40 s, against 7.4 s, and saved no call.
   The 12 groups had been guessed at one for each row. Now only keys that statistics describe count.
 - A paced `HAVING` that no group passes took 29.8 s with a read-ahead of a quarter, and takes 21.0 s with a half. Unpaced

@@ -11,6 +11,7 @@ import dev.lanternfish.operators.join.HashJoin;
 import dev.lanternfish.operators.join.KeptOrder;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.sort.TopRows;
+import dev.lanternfish.operators.stage.PacedOperator;
 import dev.lanternfish.operators.stage.Runs;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.operators.stage.StageOperator;
@@ -47,6 +48,15 @@ public final class HoldingOperators implements OperatorPlanner {
                   sort.types(),
                   sort.keys());
           case TopK top -> topK(top, planner);
+          case Window window when window.isPaced() ->
+              planner
+                  .plan(window.input())
+                  .then(
+                      Pipeline.HOLDING_BYTES,
+                      context -> {
+                        Windowing stage = new Windowing(window, context);
+                        return new PacedOperator(stage, stage::inputFor);
+                      });
           case Window window ->
               then(
                   planner.partition(
@@ -101,7 +111,8 @@ public final class HoldingOperators implements OperatorPlanner {
     Pipeline input = planner.plan(sort.input());
     if (sort.presorted() == sort.keys().size()) {
       HashJoin join = requireNonNull(joins.get(sort.input()));
-      return then(input, context -> new KeptOrder(join, sorter(sort, context)));
+      return input.then(
+          Pipeline.HOLDING_BYTES, context -> KeptOrder.above(join, () -> sorter(sort, context)));
     }
     List<Integer> keys = sort.keys().stream().limit(sort.presorted()).map(SortKey::column).toList();
     return input.then(

@@ -7,6 +7,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.operators.Tasks.Memory;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
@@ -17,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +46,30 @@ class PresortedTest {
     assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), memory, dir))
         .hasSize(6000)
         .isSortedAccordingTo(BY_FIRST);
+    assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
+  /** Every tenth left row has two partners. */
+  @ParameterizedTest
+  @CsvSource({"AMPLE, 20, 91", "SCARCE, 20, 140", "SCARCE, 1000, 3000"})
+  void aLimitStopsTheLeftSideEvenIfTheJoinSpills(Memory memory, int limit, int mostRead) {
+    List<List<Object>> left = rows(3000, 3000, 0).reversed();
+    List<List<Object>> right =
+        rows(60_000, 30_000, 50).stream()
+            .map(row -> row((Long) row.getFirst() * 10 + 9, row.get(1), row.get(2)))
+            .toList();
+    Join join =
+        new Join(
+            JoinKind.INNER,
+            tasks.pacedInput(TYPES, left),
+            tasks.input(TYPES, right),
+            List.of(new Join.Key(0, 0, false)),
+            null);
+    assertThat(tasks.run(new Limit(new Sort(join, List.of(FIRST), 1), 0, limit), memory, dir))
+        .map(List::getFirst)
+        .isEqualTo(
+            LongStream.range(0, Math.min(limit, 600)).map(n -> 2999 - n / 2 * 10).boxed().toList());
+    assertThat(tasks.pacedRowsGiven()).isLessThanOrEqualTo(mostRead);
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
   }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.SqlType;
@@ -17,7 +18,11 @@ import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.StreamingOperator;
+import dev.lanternfish.exec.stream.StreamingOperators;
 import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ValueRows;
 import io.trino.spi.Page;
@@ -33,7 +38,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Runs plans over given rows on real drivers, with a chosen amount of memory. */
 final class Tasks implements AutoCloseable {
@@ -65,12 +72,26 @@ final class Tasks implements AutoCloseable {
 
   private final DriverPool pool = new DriverPool(2);
   private final Map<PlanNode, List<? extends List<?>>> inputs = new IdentityHashMap<>();
+  private List<? extends List<?>> pacedRows = List.of();
+  private int pacedRowsGiven;
   private boolean spilled;
 
   PlanNode input(List<SqlType> types, List<? extends List<?>> rows) {
     PlanNode node = new ValueRows(types, List.of());
     inputs.put(node, rows);
     return node;
+  }
+
+  /** Stands for calls that a LIMIT paces: it gives a row at a time, and only when asked to. */
+  PlanNode pacedInput(List<SqlType> types, List<? extends List<?>> rows) {
+    List<Integer> columns = IntStream.range(0, types.size()).boxed().toList();
+    pacedRows = rows;
+    return new ModelCall(
+        new ValueRows(types, List.of()), List.of(), columns, true, Limit.ALL, Pace.EXACT);
+  }
+
+  int pacedRowsGiven() {
+    return pacedRowsGiven;
   }
 
   /** Whether the last run made a spill file. */
@@ -87,7 +108,11 @@ final class Tasks implements AutoCloseable {
               root,
               new TaskContext(STATEMENT, account, spills),
               DRIVERS,
-              List.of(this::source, new HoldingOperators()));
+              List.of(
+                  this::source,
+                  this::pacedSource,
+                  new HoldingOperators(),
+                  new StreamingOperators()));
       planner.end(
           planner
               .gather(planner.plan(root))
@@ -135,6 +160,44 @@ final class Tasks implements AutoCloseable {
                             }
                           });
             });
+  }
+
+  private Optional<Pipeline> pacedSource(PlanNode node, TaskPlanner planner) {
+    SourceOperator source =
+        new SourceOperator() {
+          private long wanted;
+
+          @Override
+          public Page getOutput() {
+            return pacedRowsGiven < wanted
+                ? Values.page(node.types(), List.of(pacedRows.get(pacedRowsGiven++)))
+                : null;
+          }
+
+          @Override
+          public long pace(long lackingRows) {
+            wanted = LongMath.saturatedAdd(pacedRowsGiven, lackingRows);
+            return 0;
+          }
+
+          @Override
+          public boolean isWorking() {
+            return pacedRowsGiven < wanted;
+          }
+
+          @Override
+          public CompletableFuture<?> blocked() {
+            return isWorking() ? CompletableFuture.completedFuture(null) : NOT_BLOCKED;
+          }
+
+          @Override
+          public boolean isFinished() {
+            return pacedRowsGiven == pacedRows.size();
+          }
+        };
+    return node instanceof ModelCall
+        ? Optional.of(new Pipeline(1).then(_ -> source))
+        : Optional.empty();
   }
 
   static List<Object> row(Object... values) {

@@ -8,8 +8,11 @@ import java.util.stream.Stream;
  * Lets through the rows that the {@link FirstMatch} or {@link FirstRows} above still needs, each
  * with its group's number as a last column. Rows that are equal in the keys are a group, and arrive
  * together.
+ *
+ * @param ties columns, if any. A row equal in them to the last one let through is let through too.
  */
-public record GroupGate(PlanNode input, List<Integer> keys) implements PlanNode.Unary {
+public record GroupGate(PlanNode input, List<Integer> keys, List<Integer> ties)
+    implements PlanNode.Unary {
   public static GroupGate below(PlanNode node) {
     return node instanceof GroupGate gate ? gate : below(node.inputs().getFirst());
   }

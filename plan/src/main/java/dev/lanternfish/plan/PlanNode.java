@@ -48,8 +48,9 @@ public sealed interface PlanNode permits Join, RemoteSource, Scan, ValueRows, Pl
   default boolean isPaced() {
     return switch (this) {
       case FirstMatch match -> match.pace() != Pace.NONE;
+      case FirstRows first -> first.pace() != Pace.NONE;
       case ModelCall call -> call.pace() != Pace.NONE || call.input().isPaced();
-      case Filter _, Project _, Generate _, Join _, Sort _, Aggregate _ ->
+      case Filter _, Project _, Generate _, Join _, Sort _, Aggregate _, Window _ ->
           inputs().getFirst().isPaced();
       default -> false;
     };

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts its task's input by partition and order, and adds one column for each function. */
+/**
+ * Sorts its task's input by partition and order, and adds one column for each function. If it
+ * {@link #isPaced}, its rows arrive sorted, and leave in that order as soon as they can.
+ */
 public record Window(
     PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions)
     implements PlanNode.Unary {

@@ -10,6 +10,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.calls.AggregateByRow;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.PaceCalls;
@@ -135,6 +136,7 @@ public final class Planner {
         SubqueriesToJoins::apply,
         prune,
         PushDownFilters::apply,
+        new AggregateByRow(estimator)::apply,
         new Decorrelate(estimator)::apply,
         InlineAliases::apply,
         PushDownFilters::apply,

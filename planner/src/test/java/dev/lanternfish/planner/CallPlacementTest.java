@@ -123,7 +123,9 @@ class CallPlacementTest {
     assertThat(explain(sql.formatted("teams ON topic")))
         .containsSubsequence(
             "already in order", "HashJoin", "in order paced by the LIMIT", "Sort by id");
-    assertThat(explain(sql.formatted("customers ON name"))).contains("whatever the LIMIT: a join");
+    assertThat(explain(sql.formatted("customers ON name"))).contains("paced by the LIMIT");
+    assertThat(explain(sql.formatted("(SELECT status AS name FROM tickets) other ON name")))
+        .contains("whatever the LIMIT: a join");
   }
 
   @Test

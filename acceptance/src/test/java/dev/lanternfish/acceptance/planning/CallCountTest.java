@@ -43,7 +43,8 @@ class CallCountTest {
   @TestFactory
   List<DynamicTest> makesTheStatedCalls() throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
-    for (String file : List.of("expressions", "limits", "joins", "subqueries", "groups")) {
+    for (String file :
+        List.of("expressions", "limits", "joins", "subqueries", "groups", "windows")) {
       for (String text : Splitter.on("\n\n").trimResults().split(Scripts.read(file + ".calls"))) {
         Matcher parts = CASE.matcher(text);
         checkState(parts.matches(), "not a case: %s", text);

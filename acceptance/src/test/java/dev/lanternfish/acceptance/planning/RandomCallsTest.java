@@ -51,26 +51,36 @@ class RandomCallsTest {
 
   @TestFactory
   Stream<DynamicTest> stoppingEarlyLosesNoRow() {
-    return seeds(QueryGenerator::nextWithEarlyStop);
+    return seeds(EarlyStopGenerator::nextWithEarlyStop);
   }
 
   @TestFactory
   Stream<DynamicTest> limitingPartnersLosesNoRow() {
-    return seeds(QueryGenerator::nextOverPartners);
+    return seeds(EarlyStopGenerator::nextOverPartners);
   }
 
   @TestFactory
   Stream<DynamicTest> searchingTogetherLosesNoRow() {
-    return seeds(QueryGenerator::nextWithSearches);
+    return seeds(EarlyStopGenerator::nextWithSearches);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> pacingWindowsLosesNoRow() {
+    return seeds(EarlyStopGenerator::nextOverWindows);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> pacingRowByRowLosesNoRow() {
+    return seeds(EarlyStopGenerator::nextByRow);
   }
 
   private static Stream<DynamicTest> seeds(
-      Function<QueryGenerator, QueryGenerator.Generated> kind) {
+      Function<EarlyStopGenerator, QueryGenerator.Generated> kind) {
     return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
         .mapToObj(
             seed ->
                 DynamicTest.dynamicTest(
-                    "seed " + seed, () -> check(seed, kind.apply(new QueryGenerator(seed)))));
+                    "seed " + seed, () -> check(seed, kind.apply(new EarlyStopGenerator(seed)))));
   }
 
   private static void check(int seed, QueryGenerator.Generated query) throws SQLException {

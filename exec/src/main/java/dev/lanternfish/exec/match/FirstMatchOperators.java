@@ -2,6 +2,7 @@ package dev.lanternfish.exec.match;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
@@ -35,17 +36,11 @@ public final class FirstMatchOperators implements OperatorPlanner {
             yield planner.plan(match.input()).then(_ -> new MatchOperator(match, open));
           }
           case FirstRows first -> {
-            OpenGroups open = OpenGroups.forRows(first.count());
+            OpenGroups open = OpenGroups.forRows(first, slack);
             groups.put(GroupGate.below(first), open);
             yield planner
                 .plan(first.input())
-                .then(
-                    _ ->
-                        StreamingOperator.mapping(
-                            page -> {
-                              open.answer(page);
-                              return page;
-                            }));
+                .then(_ -> first.isPaced() ? new PassedRowsOperator(first, open) : reporting(open));
           }
           case GroupGate gate -> {
             OpenGroups open = requireNonNull(groups.get(gate));
@@ -54,6 +49,14 @@ public final class FirstMatchOperators implements OperatorPlanner {
                 .then(Pipeline.HOLDING_BYTES, context -> new GateOperator(gate, open, context));
           }
           default -> null;
+        });
+  }
+
+  private static Operator reporting(OpenGroups groups) {
+    return StreamingOperator.mapping(
+        page -> {
+          groups.answer(page);
+          return page;
         });
   }
 }

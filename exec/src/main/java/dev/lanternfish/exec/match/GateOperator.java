@@ -26,6 +26,7 @@ final class GateOperator implements Operator {
 
   private final OpenGroups groups;
   private final RowOrder order;
+  private final @Nullable RowOrder ties;
   private final RowCodec keys;
   private final RowCodec rows;
   private final Reservation memory;
@@ -36,7 +37,7 @@ final class GateOperator implements Operator {
   private boolean inputEnded;
   private boolean working;
 
-  /** The group of the last row read, and one of its rows. */
+  /** The group of the last row read, and its last parked row. */
   private @Nullable Group current;
 
   private Page currentPage = new Page(0);
@@ -45,13 +46,17 @@ final class GateOperator implements Operator {
   GateOperator(GroupGate node, OpenGroups groups, OperatorContext context) {
     List<SqlType> types = node.input().types();
     this.groups = groups;
-    order =
-        new RowOrder(
-            types, node.keys().stream().map(key -> new SortKey(key, false, false)).toList());
+    order = orderBy(types, node.keys());
+    ties = node.ties().isEmpty() ? null : orderBy(types, node.ties());
     keys = new RowCodec(types, node.keys());
     rows = new RowCodec(types, IntStream.range(0, types.size()).boxed().toList());
     memory = context.memory();
     maxBytes = (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE);
+  }
+
+  private static RowOrder orderBy(List<SqlType> types, List<Integer> columns) {
+    return new RowOrder(
+        types, columns.stream().map(key -> new SortKey(key, false, false)).toList());
   }
 
   @Override
@@ -99,18 +104,22 @@ final class GateOperator implements Operator {
       if (current != null && order.compare(currentPage, currentPosition, page, position) != 0) {
         endGroup();
       }
-      if (current != null && current.hasEnough()) {
+      if (current != null && current.isDecided()) {
         continue;
       }
       if (!hasRoom() || (current == null && !groups.canOpen())) {
         return position > start;
       }
+      boolean tied =
+          current != null
+              && ties != null
+              && ties.compare(currentPage, currentPosition, page, position) == 0;
       if (current == null) {
-        current = groups.open(keys.encode(page, position));
-        currentPage = page;
-        currentPosition = position;
+        current = groups.open(keys.encode(page, position), ties != null);
       }
-      groups.park(current, rows.encode(page, position));
+      currentPage = page;
+      currentPosition = position;
+      groups.park(current, new Group.Row(rows.encode(page, position), tied));
     }
     input = null;
     return true;

@@ -1,9 +1,13 @@
 package dev.lanternfish.exec.match;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstMatch;
+import dev.lanternfish.plan.FirstRows;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
 import io.trino.spi.Page;
@@ -23,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * The groups between a gate and the operator that hears their answers. Both run in one driver.
  *
  * <p>Under a LIMIT, half the slack goes to groups beyond those that are lacking. The other half
- * goes to second rows of a group under test, and is gone for good when such a row passes in vain.
+ * goes to more rows of a group than must pass, and is gone for good when one passes in vain.
  */
 final class OpenGroups {
   private static final int GROUP_BYTES = 256;
-  private static final int ROW_BYTES = 24;
+  private static final int ROW_BYTES = 48;
 
   private enum Results {
     IN_ORDER,
@@ -41,7 +45,7 @@ final class OpenGroups {
   private final long matches;
 
   /** Those that have rows out for testing or may yet have, by number. */
-  private final Map<Long, Group> undecided = new HashMap<>();
+  private final Map<Long, Group> incomplete = new HashMap<>();
 
   private final Set<Group> sendable = new LinkedHashSet<>();
 
@@ -63,20 +67,27 @@ final class OpenGroups {
 
   static OpenGroups forResults(FirstMatch node, long slack) {
     OpenGroups groups = new OpenGroups(node.keepOrder() ? Results.IN_ORDER : Results.AS_DECIDED, 1);
-    if (node.pace() != Pace.NONE) {
-      groups.wantedGroups = 0;
-      groups.spareGroups = slack / 2;
-      groups.spareRows = slack - groups.spareGroups;
-    }
-    return groups;
+    return node.pace() == Pace.NONE ? groups : groups.paced(slack / 2, slack - slack / 2);
   }
 
-  static OpenGroups forRows(long matches) {
-    return new OpenGroups(Results.UNWANTED, matches);
+  /** What reads paced rows sees a group's end only by the next group, which takes some slack. */
+  static OpenGroups forRows(FirstRows node, long slack) {
+    return node.pace() == Pace.NONE
+        ? new OpenGroups(Results.UNWANTED, node.count())
+        : new OpenGroups(Results.IN_ORDER, node.count())
+            .paced(Math.max(0, slack / 2 / node.count() - 1), slack - slack / 2);
+  }
+
+  private OpenGroups paced(long groups, long rows) {
+    wantedGroups = 0;
+    spareGroups = groups;
+    spareRows = rows;
+    return this;
   }
 
   /** Returns whether more groups are wanted than before. */
-  boolean want(long lackingGroups) {
+  boolean want(long lackingMatches) {
+    long lackingGroups = Math.ceilDiv(lackingMatches, matches);
     long before = wantedGroups;
     wantedGroups = Math.max(before, LongMath.saturatedAdd(takenGroups, lackingGroups));
     return wantedGroups > before;
@@ -86,9 +97,9 @@ final class OpenGroups {
     return wantedGroups > 0 && openedGroups - spareGroups < wantedGroups;
   }
 
-  Group open(byte[] keys) {
-    Group group = new Group(openedGroups++, keys, matches);
-    undecided.put(group.number, group);
+  Group open(byte[] keys, boolean hasTies) {
+    Group group = new Group(openedGroups++, keys, matches, hasTies);
+    incomplete.put(group.number, group);
     if (results == Results.IN_ORDER) {
       leaving.add(group);
     }
@@ -96,10 +107,10 @@ final class OpenGroups {
     return group;
   }
 
-  void park(Group group, byte[] row) {
+  void park(Group group, Group.Row row) {
     group.parked.add(row);
     parkedRows++;
-    bytes += ROW_BYTES + row.length;
+    bytes += ROW_BYTES + row.bytes().length;
     review(group);
   }
 
@@ -113,11 +124,11 @@ final class OpenGroups {
     long floor = bytes - maxBytes;
     for (Iterator<Group> groups = sendable.iterator(); groups.hasNext() && bytes > floor; ) {
       Group group = groups.next();
-      while (group.canSend() && bytes > floor && (group.awaitedRows() == 0 || spareRows > 0)) {
-        spareRows -= group.awaitedRows() == 0 ? 0 : 1;
-        byte[] row = group.send();
+      while (group.canSend() && bytes > floor && (group.needsNext() || spareRows > 0)) {
+        spareRows -= group.needsNext() ? 0 : 1;
+        Group.Row row = group.send();
         unpark(row);
-        out.accept(group, row);
+        out.accept(group, row.bytes());
       }
       if (bytes > floor) {
         groups.remove();
@@ -128,25 +139,39 @@ final class OpenGroups {
   /** Takes rows that start with their group's number and their test. */
   void answer(Page page) {
     for (int row = 0; row < page.getPositionCount(); row++) {
-      answer(
-          BigintType.BIGINT.getLong(page.getBlock(0), row),
-          (Boolean) Values.read(SqlType.BOOLEAN, page.getBlock(1), row));
+      answer(page, row);
     }
   }
 
-  private void answer(long number, @Nullable Boolean passed) {
-    Group group = undecided.get(number);
-    if (group == null) {
-      spareRows += Boolean.TRUE.equals(passed) ? 0 : 1;
-      return;
+  /** The same, keeping the rows that pass for {@link #takeRows}. */
+  void answerAndKeep(Page page, RowCodec codec) {
+    for (int row = 0; row < page.getPositionCount(); row++) {
+      Group group = answer(page, row);
+      if (Boolean.TRUE.equals(test(page, row))) {
+        group.passed.add(codec.encode(page, row));
+        bytes += ROW_BYTES + group.passed.getLast().length;
+      }
     }
-    group.answer(passed);
-    spareRows += group.awaitedRows() == 0 || group.hasEnough() ? 0 : 1;
+  }
+
+  private Group answer(Page page, int row) {
+    Group group = requireNonNull(incomplete.get(BigintType.BIGINT.getLong(page.getBlock(0), row)));
+    Boolean test = test(page, row);
+    spareRows += group.surplusRows() > 0 && !Boolean.TRUE.equals(test) ? 1 : 0;
+    group.answer(test);
     review(group);
+    return group;
+  }
+
+  private static @Nullable Boolean test(Page page, int row) {
+    return (Boolean) Values.read(SqlType.BOOLEAN, page.getBlock(1), row);
   }
 
   private void review(Group group) {
-    if (group.isDecided() && undecided.remove(group.number) != null) {
+    if (group.isComplete()) {
+      incomplete.remove(group.number);
+    }
+    if (group.isNewlyDecided()) {
       group.parked.forEach(this::unpark);
       group.parked.clear();
       if (results == Results.AS_DECIDED) {
@@ -159,9 +184,9 @@ final class OpenGroups {
     }
   }
 
-  private void unpark(byte[] row) {
+  private void unpark(Group.Row row) {
     parkedRows--;
-    bytes -= ROW_BYTES + row.length;
+    bytes -= ROW_BYTES + row.bytes().length;
   }
 
   boolean hasResult() {
@@ -174,6 +199,25 @@ final class OpenGroups {
     for (long floor = bytes - maxBytes; bytes > floor && hasResult(); ) {
       taken.add(leaving.remove());
       forget(taken.getLast());
+    }
+    return taken;
+  }
+
+  boolean hasRowsToTake() {
+    return !leaving.isEmpty()
+        && (leaving.element().isComplete() || !leaving.element().passed.isEmpty());
+  }
+
+  /** The next rows that have passed, group by group, until they have about so many bytes. */
+  List<byte[]> takeRows(long maxBytes) {
+    List<byte[]> taken = new ArrayList<>();
+    for (long floor = bytes - maxBytes; bytes > floor && hasRowsToTake(); ) {
+      if (leaving.element().passed.isEmpty()) {
+        forget(leaving.remove());
+      } else {
+        taken.add(leaving.element().passed.remove());
+        bytes -= ROW_BYTES + taken.getLast().length;
+      }
     }
     return taken;
   }

@@ -33,7 +33,7 @@ class GateTest {
   private static final List<SqlType> TYPES = List.of(BIGINT, BOOLEAN, BIGINT, TEXT);
   private static final int PAGE_ROWS = 100;
   private static final GroupGate GATE =
-      new GroupGate(TestTask.scan(BIGINT, BOOLEAN, BIGINT, TEXT), List.of(0));
+      new GroupGate(TestTask.scan(BIGINT, BOOLEAN, BIGINT, TEXT), List.of(0), List.of());
   private static final Expr NUMBER = new Expr.ColumnRef(4, BIGINT);
   private static final Expr TEST = new Expr.ColumnRef(1, BOOLEAN);
 
@@ -64,7 +64,8 @@ class GateTest {
     long size = 40_000;
     int textLength = (int) (TestTask.POOL_BYTES / size);
     PlanNode node =
-        new FirstRows(new Project(GATE, List.of(NUMBER, TEST, new Expr.ColumnRef(2, BIGINT))), 2);
+        new FirstRows(
+            new Project(GATE, List.of(NUMBER, TEST, new Expr.ColumnRef(2, BIGINT))), 2, Pace.NONE);
     List<List<Object>> tested =
         run(node, 2 * size, n -> row(n / size, n % 1000 == 999, n % size, textLength));
     for (long group = 0; group < 2; group++) {

@@ -19,10 +19,13 @@ public final class HashJoin {
   private final AtomicInteger reading;
   private final AtomicInteger open;
   private final AtomicInteger nextPartition = new AtomicInteger();
+  private final boolean paced;
   private volatile boolean abandoned;
+  private volatile boolean betweenRounds;
 
   public HashJoin(Join node, int probingDrivers) {
     spec = new JoinSpec(node);
+    paced = node.isPaced();
     reading = new AtomicInteger(probingDrivers);
     open = new AtomicInteger(probingDrivers);
   }
@@ -49,7 +52,21 @@ public final class HashJoin {
     return new ProbeOperator(this, spec, context);
   }
 
-  /** Whether left rows are set aside until the last has come, and so lose their order. */
+  /** Whether a LIMIT paces the left rows, which one driver then probes. */
+  boolean isPaced() {
+    return paced;
+  }
+
+  /** Whether all the rows of the {@link Rounds} so far have been put out, and none of the next. */
+  boolean isBetweenRounds() {
+    return betweenRounds;
+  }
+
+  void setBetweenRounds(boolean now) {
+    betweenRounds = now;
+  }
+
+  /** Whether left rows are set aside on disk, and so lose their order. */
   boolean hasSpilled() {
     return built.isDone() && built.resultNow().table() == null;
   }

@@ -1,19 +1,54 @@
 package dev.lanternfish.operators.join;
 
+import dev.lanternfish.exec.Operator;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Stage;
+import dev.lanternfish.operators.stage.StageOperator;
 import io.trino.spi.Page;
 import java.util.Iterator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Passes on a join's rows, which have the order of its left side, or sorts them if it spilled. */
-public record KeptOrder(HashJoin join, Stage sorter) implements Stage {
+/**
+ * Passes on a join's rows, which have the order of its left side. If it spilled, it sorts those of
+ * each round.
+ */
+public final class KeptOrder implements Stage {
+  private final HashJoin join;
+  private final Supplier<Stage> sorters;
+  private @Nullable Stage sorter;
+
+  private KeptOrder(HashJoin join, Supplier<Stage> sorters) {
+    this.join = join;
+    this.sorters = sorters;
+  }
+
+  public static Operator above(HashJoin join, Supplier<Stage> sorters) {
+    KeptOrder stage = new KeptOrder(join, sorters);
+    return new StageOperator(stage) {
+      @Override
+      public @Nullable Page getOutput() {
+        if (needsInput() && stage.sorter != null && join.isBetweenRounds()) {
+          putOut(stage.finish());
+        }
+        return super.getOutput();
+      }
+    };
+  }
+
   @Override
   public Iterator<Page> add(Page page) {
-    return join.hasSpilled() ? sorter.add(page) : Pages.of(page);
+    if (!join.hasSpilled()) {
+      return Pages.of(page);
+    }
+    sorter = sorter == null ? sorters.get() : sorter;
+    return sorter.add(page);
   }
 
   @Override
   public Iterator<Page> finish() {
-    return sorter.finish();
+    Stage last = sorter;
+    sorter = null;
+    return last == null ? Pages.none() : last.finish();
   }
 }

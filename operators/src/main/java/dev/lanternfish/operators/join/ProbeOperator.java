@@ -16,6 +16,7 @@ final class ProbeOperator implements Operator {
   private final JoinSpec spec;
   private final OperatorContext context;
   private @Nullable Prober prober;
+  private @Nullable Rounds rounds;
   private @Nullable Iterator<Page> output;
   private Phase phase = Phase.READING;
 
@@ -42,8 +43,11 @@ final class ProbeOperator implements Operator {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
       output = prober().probe(right.table(), page, new byte[page.getPositionCount()], true);
-    } else {
-      requireNonNull(right.spilled()).left().add(page);
+    } else if (!join.isPaced()) {
+      files().left().add(page);
+    } else if (rounds().add(page)) {
+      join.setBetweenRounds(false);
+      output = Pages.after(spilledJoin().joinRound(), () -> join.setBetweenRounds(true));
     }
   }
 
@@ -75,12 +79,27 @@ final class ProbeOperator implements Operator {
     }
     if (phase == Phase.AWAITING_OTHERS && join.leftEnded().isDone()) {
       phase = Phase.LAST_OUTPUT;
-      SpilledJoin spilled =
-          new SpilledJoin(spec, prober(), context, requireNonNull(right.spilled()), 0);
+      join.setBetweenRounds(false);
+      SpilledJoin spilled = spilledJoin();
       output = join.isAbandoned() ? null : Pages.flatMap(join.claimPartitions(), spilled::join);
       return true;
     }
     return false;
+  }
+
+  private SpilledJoin spilledJoin() {
+    return new SpilledJoin(spec, prober(), context, join.isPaced() ? rounds().take() : files(), 0);
+  }
+
+  private Rounds rounds() {
+    if (rounds == null) {
+      rounds = new Rounds(spec, context, files());
+    }
+    return rounds;
+  }
+
+  private RightSide.Spilled files() {
+    return requireNonNull(join.built().resultNow().spilled());
   }
 
   private Prober prober() {
@@ -99,7 +118,9 @@ final class ProbeOperator implements Operator {
 
   @Override
   public long pace(long lackingRows) {
-    return join.hasSpilled() ? Long.MAX_VALUE : lackingRows;
+    return join.isPaced() && join.hasSpilled() && lackingRows > 0
+        ? rounds().pace(lackingRows)
+        : lackingRows;
   }
 
   @Override

@@ -24,6 +24,15 @@ record SpilledJoin(
   private static final int MAX_DEPTH = 2;
 
   Iterator<Page> join(int partition) {
+    return Pages.after(joinKeepingRight(partition), files.right().file(partition)::close);
+  }
+
+  /** Joins every partition, and keeps the right rows for more left rows to come. */
+  Iterator<Page> joinRound() {
+    return Pages.flatMap(IntStream.range(0, Partitions.COUNT).iterator(), this::joinKeepingRight);
+  }
+
+  private Iterator<Page> joinKeepingRight(int partition) {
     SpillFile left = files.left().file(partition);
     SpillFile right = files.right().file(partition);
     boolean idle =
@@ -33,7 +42,6 @@ record SpilledJoin(
         idle ? Pages.none() : new Pass(this, partition),
         () -> {
           left.close();
-          right.close();
           context.memory().forceResize(0);
         });
   }

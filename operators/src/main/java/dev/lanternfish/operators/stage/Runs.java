@@ -10,7 +10,6 @@ import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * whose input is in order puts out rows before that input ends, and a LIMIT can stop it.
  */
 public final class Runs implements Stage {
-  /** It may ask for this share more rows than it has had, so that a long search speeds up. */
-  private static final double READ_AHEAD = 0.5;
-
   private final RowOrder keys;
   private final Supplier<Stage> stages;
   private @Nullable Stage run;
@@ -36,30 +32,15 @@ public final class Runs implements Stage {
     this.stages = stages;
   }
 
-  /**
-   * For a stage that puts out each of its rows. Only a later row shows that a run has ended. Many
-   * rows in few pages may all stem from one answer, so they are no reason to read far ahead.
-   */
+  /** For a stage that puts out each of its rows. Only a later row shows that a run has ended. */
   public Operator ofRows() {
-    return paced(
-        lacking ->
-            Math.max(
-                lacking - runRows,
-                Math.max(1, (long) (Math.min(runRows, runPages * runPages) * READ_AHEAD))));
+    return new PacedOperator(this, lacking -> PacedOperator.inputFor(lacking, runRows, runPages));
   }
 
   /** For a stage that puts out one row. */
   public Operator ofGroups() {
-    return paced(lacking -> Math.max(lacking, (long) (allRows * READ_AHEAD)));
-  }
-
-  private Operator paced(LongUnaryOperator inputRows) {
-    return new StageOperator(this) {
-      @Override
-      public long pace(long lackingRows) {
-        return lackingRows == 0 ? 0 : inputRows.applyAsLong(lackingRows);
-      }
-    };
+    Search search = new Search();
+    return new PacedOperator(this, lacking -> search.nextRows(lacking, allRows));
   }
 
   @Override

@@ -23,7 +23,12 @@ public class StageOperator implements Operator {
 
   @Override
   public void addInput(Page page) {
-    output = stage.add(page);
+    putOut(stage.add(page));
+  }
+
+  /** It may be called only while the operator needs input. */
+  protected final void putOut(Iterator<Page> pages) {
+    output = pages;
   }
 
   @Override

@@ -16,6 +16,7 @@ final class CurrentRow {
 
   private final SortedRows rows;
   private long number = -1;
+  private long knownRows;
   private long partition = -1;
   private long partitionStart;
   private long partitionEnd;
@@ -29,9 +30,14 @@ final class CurrentRow {
     this.rows = rows;
   }
 
-  /** Moves to this row or the next, whose partition must be complete. */
+  /** Moves to this row or the next. Its partition and peers end where the rows so far do. */
   void moveTo(long row) {
     number = row;
+    if (knownRows != rows.size()) {
+      knownRows = rows.size();
+      peersEnd = rows.start(Run.PEERS, peers + 1);
+      partitionEnd = rows.start(Run.PARTITION, partition + 1);
+    }
     if (row == peersEnd) {
       peersStart = row;
       peersEnd = rows.start(Run.PEERS, ++peers + 1);

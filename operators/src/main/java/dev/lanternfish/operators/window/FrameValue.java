@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** first_value, last_value and nth_value. */
 record FrameValue(Window.Function call, CurrentRow row, Frames frames) implements WindowFunction {
   @Override
+  public long lastRowNeeded() {
+    return frames.lastRowNeeded();
+  }
+
+  @Override
   public boolean prepare() {
     return frames.seek();
   }

@@ -76,6 +76,11 @@ final class FramedAggregate implements WindowFunction {
   }
 
   @Override
+  public long lastRowNeeded() {
+    return frames.lastRowNeeded();
+  }
+
+  @Override
   public boolean prepare() {
     if (begunRow != row.number()) {
       if (!frames.seek()) {

@@ -42,6 +42,17 @@ final class Frames {
     return seek(frame.start(), 0) && seek(frame.end(), 1);
   }
 
+  /** As {@link WindowFunction#lastRowNeeded}. Only the row after its peers shows where they end. */
+  long lastRowNeeded() {
+    Window.Bound end = frame.end();
+    if (end.kind() == Window.BoundKind.CURRENT_ROW) {
+      return frame.unit() == Window.Unit.ROWS ? row.number() : row.peersStart(1);
+    }
+    return frame.unit() == Window.Unit.ROWS && end.offset() != null
+        ? row.number() + distance(end)
+        : WindowFunction.WHOLE_PARTITION;
+  }
+
   /** The frame, in order. It is one span, which may be empty, unless EXCLUDE cuts it up. */
   List<Span> spans() {
     long start = edge(frame.start(), 0);

@@ -5,11 +5,21 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A window function. It is asked about each row in turn. */
 @FunctionalInterface
 interface WindowFunction {
+  long WHOLE_PARTITION = Long.MAX_VALUE;
+
+  /**
+   * The row that must have arrived for the current one's value, unless the partition ends first.
+   */
+  default long lastRowNeeded() {
+    return WHOLE_PARTITION;
+  }
+
   /**
    * Does the current row's long work, and returns false if it must be called again after a pause.
    */
@@ -28,9 +38,9 @@ interface WindowFunction {
     List<Integer> arguments = call.arguments();
     Frames frames = new Frames(call.frame(), node, row);
     return switch (call.function()) {
-      case "row_number" -> () -> row.number() - row.partitionStart() + 1;
-      case "rank" -> () -> row.peersStart(0) - row.partitionStart() + 1;
-      case "dense_rank" -> row::denseRank;
+      case "row_number" -> new Count(row, () -> row.number() - row.partitionStart() + 1);
+      case "rank" -> new Count(row, () -> row.peersStart(0) - row.partitionStart() + 1);
+      case "dense_rank" -> new Count(row, row::denseRank);
       case "percent_rank" ->
           () ->
               (row.peersStart(0) - row.partitionStart()) / Math.max(1.0, row.partitionSize() - 1.0);
@@ -42,8 +52,8 @@ interface WindowFunction {
                   row.rows().value(arguments.getFirst(), row.partitionStart()),
                   row.number() - row.partitionStart(),
                   row.partitionSize());
-      case "lag" -> () -> shifted(arguments, row, -1);
-      case "lead" -> () -> shifted(arguments, row, 1);
+      case "lag" -> new Shifted(arguments, row, -1);
+      case "lead" -> new Shifted(arguments, row, 1);
       case "first_value", "last_value", "nth_value" -> new FrameValue(call, row, frames);
       default -> new FramedAggregate(call, node.input().types(), row, frames, zone);
     };
@@ -63,15 +73,16 @@ interface WindowFunction {
     return 1 + (index < larger * (small + 1) ? index / (small + 1) : (index - larger) / small);
   }
 
-  private static @Nullable Object shifted(List<Integer> arguments, CurrentRow row, int direction) {
-    if (!((arguments.size() > 1 ? row.value(arguments.get(1)) : (Object) 1L)
-        instanceof Long offset)) {
-      return null;
+  /** A function that counts the rows or the groups of peers up to the current one. */
+  record Count(CurrentRow row, LongSupplier count) implements WindowFunction {
+    @Override
+    public long lastRowNeeded() {
+      return row.number();
     }
-    long source = row.number() + direction * offset;
-    if (source >= row.partitionStart() && source < row.partitionEnd()) {
-      return row.rows().value(arguments.getFirst(), source);
+
+    @Override
+    public Long value() {
+      return count.getAsLong();
     }
-    return arguments.size() > 2 ? row.value(arguments.get(2)) : null;
   }
 }

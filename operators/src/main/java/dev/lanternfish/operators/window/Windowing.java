@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.operators.sort.Sorter;
+import dev.lanternfish.operators.stage.PacedOperator;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
 import dev.lanternfish.operators.stage.Spilling;
@@ -21,8 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts rows by partition and order, and computes the functions for each partition once it is
- * complete.
+ * Sorts rows by partition and order, and computes the functions for each row once the rows that
+ * they need have arrived.
  */
 public final class Windowing implements Stage {
   private static final long CHUNK_BYTES = 256 << 10;
@@ -34,7 +35,9 @@ public final class Windowing implements Stage {
   private final CurrentRow current;
   private final List<WindowFunction> functions;
   private final Reservation functionMemory;
+  private final boolean paced;
   private long next;
+  private long pagesSinceOutput;
 
   public Windowing(Window node, OperatorContext context) {
     this.node = node;
@@ -42,8 +45,11 @@ public final class Windowing implements Stage {
     List<SortKey> partitionKeys =
         node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
     List<SortKey> keys = Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList();
+    paced = node.isPaced();
     sorter =
-        keys.isEmpty() ? null : new Sorter(types, keys, context, context.task().memory().reserve());
+        keys.isEmpty() || paced
+            ? null
+            : new Sorter(types, keys, context, context.task().memory().reserve());
     arriving = new RowBuffer(types);
     rows = new SortedRows(types, partitionKeys, keys, context);
     current = new CurrentRow(rows);
@@ -56,14 +62,23 @@ public final class Windowing implements Stage {
 
   @Override
   public Iterator<Page> add(Page page) {
+    if (paced) {
+      pagesSinceOutput++;
+      return Pages.then(addSorted(page), this::endChunk);
+    }
     return sorter == null ? addSorted(page) : sorter.add(page);
+  }
+
+  /** How many more input rows it asks for, if a LIMIT lacks so many. */
+  public long inputFor(long lackingRows) {
+    return PacedOperator.inputFor(lackingRows, rows.size() - next, pagesSinceOutput);
   }
 
   @Override
   public Iterator<Page> finish() {
     Iterator<Page> sorted =
         sorter == null ? Pages.none() : Pages.flatMap(sorter.finish(), this::addSorted);
-    return Pages.then(Pages.then(sorted, this::endChunk), () -> computeUpTo(rows.size()));
+    return Pages.then(Pages.then(sorted, this::endChunk), () -> compute(rows.size()));
   }
 
   private Iterator<Page> addSorted(Page page) {
@@ -83,14 +98,15 @@ public final class Windowing implements Stage {
   private Iterator<Page> endChunk() {
     return arriving.rows() == 0
         ? Pages.none()
-        : Pages.then(rows.add(arriving.take()), () -> computeUpTo(rows.lastPartitionStart()));
+        : Pages.then(rows.add(arriving.take()), () -> compute(rows.lastPartitionStart()));
   }
 
-  private Iterator<Page> computeUpTo(long end) {
+  /** The partitions before {@code end} are complete. */
+  private Iterator<Page> compute(long end) {
     return new AbstractIterator<>() {
       @Override
       protected @Nullable Page computeNext() {
-        if (next < end) {
+        if (isReady(end)) {
           return computePage(end);
         }
         rows.dropBefore(end);
@@ -99,17 +115,32 @@ public final class Windowing implements Stage {
     };
   }
 
+  /** Moves to the next row, and says whether it can be computed. */
+  private boolean isReady(long end) {
+    if (next == rows.size()) {
+      return false;
+    }
+    current.moveTo(next);
+    for (int i = 0; next >= end && i < functions.size(); i++) {
+      if (functions.get(i).lastRowNeeded() >= rows.size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** As many rows of one chunk as there is time for, which may be none. */
   private Page computePage(long end) {
     Chunk chunk = rows.chunkOf(next);
     int from = (int) (next - chunk.firstRow);
     List<List<?>> results = new ArrayList<>();
     for (current.resetWork();
-        next < Math.min(end, chunk.endRow) && !current.hasWorkedEnough() && prepare();
+        next < chunk.endRow && !current.hasWorkedEnough() && isReady(end) && prepare();
         next++) {
       @Nullable Object[] values = new Object[functions.size()];
       Arrays.setAll(values, i -> functions.get(i).value());
       results.add(Arrays.asList(values));
+      pagesSinceOutput = 0;
     }
     Spilling.require(
         functionMemory,
@@ -123,7 +154,6 @@ public final class Windowing implements Stage {
   }
 
   private boolean prepare() {
-    current.moveTo(next);
     for (WindowFunction function : functions) {
       if (!function.prepare()) {
         return false;

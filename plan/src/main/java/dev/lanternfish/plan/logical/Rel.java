@@ -98,9 +98,16 @@ public sealed interface Rel {
   /**
    * A filter that may leave out the rows of a partition that follow the first {@code count} to
    * pass. Only the planner makes it, of a model predicate.
+   *
+   * @param withTies whether it also keeps the rows that tie with those
    */
   record FirstPassing(
-      Rel input, Term condition, List<Term> partitionBy, List<Ordering> orderBy, long count)
+      Rel input,
+      Term condition,
+      List<Term> partitionBy,
+      List<Ordering> orderBy,
+      long count,
+      boolean withTies)
       implements Unary {}
 
   /** A count of {@link Long#MAX_VALUE} is LIMIT ALL. */

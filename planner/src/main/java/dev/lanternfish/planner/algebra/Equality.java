@@ -54,6 +54,16 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
     return left.oid() == right.oid() || INTEGERS.containsAll(kinds) || TEXTS.containsAll(kinds);
   }
 
+  /** Whether values of a type can be equal and yet be told apart, as 1.0 and 1.00 can. */
+  public static boolean hasSpellings(SqlType type) {
+    return switch (type.kind()) {
+      case NUMERIC -> type.precision() == SqlType.UNBOUNDED;
+      case INTERVAL, JSONB, REAL, DOUBLE -> true;
+      case ARRAY -> hasSpellings(type.elementType());
+      default -> false;
+    };
+  }
+
   static boolean isText(SqlType type) {
     return TEXTS.contains(type.kind());
   }

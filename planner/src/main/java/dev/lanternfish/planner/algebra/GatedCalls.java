@@ -71,6 +71,13 @@ public record GatedCalls(
         && aggregate.calls().getFirst().function().equals(FUNCTION);
   }
 
+  /** Rows that are equal in these terms are all needed if one is. */
+  public List<Term> ties() {
+    return node instanceof Rel.FirstPassing first && first.withTies()
+        ? inGroup.stream().map(Ordering::value).toList()
+        : List.of();
+  }
+
   /** A gate must place each row before its calls, and hear of each after them. */
   private boolean asksOnlyForTheTest() {
     return calls.steps().stream().allMatch(step -> step.keep() == null)

@@ -58,7 +58,8 @@ record NodeMapper(
               terms.apply(first.condition()),
               all(first.partitionBy(), terms),
               orderings(first.orderBy()),
-              first.count());
+              first.count(),
+              first.withTies());
       case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(

@@ -15,7 +15,8 @@ public final class RowNumbers {
   private RowNumbers() {}
 
   /** Adds each row's number within its partition. */
-  public static Rel add(Rel input, List<Term> partitionBy, List<Ordering> order, Variable number) {
+  public static Rel.Window add(
+      Rel input, List<Term> partitionBy, List<Ordering> order, Variable number) {
     return new Rel.Window(
         input,
         partitionBy,
@@ -28,10 +29,19 @@ public final class RowNumbers {
     return window.calls().stream().allMatch(call -> call.function().equals(FUNCTION));
   }
 
-  /** The highest number of such a window that passes a condition. Otherwise {@link Limit#ALL}. */
+  private static boolean numbersOrRanks(Rel.Window window) {
+    Set<String> functions =
+        window.orderBy().isEmpty() ? Set.of(FUNCTION) : Set.of(FUNCTION, "rank");
+    return window.calls().stream().allMatch(call -> functions.contains(call.function()));
+  }
+
+  /**
+   * The highest number that passes a condition, if the window only numbers or ranks its rows.
+   * Otherwise {@link Limit#ALL}.
+   */
   public static long highestKept(Rel.Window window, Term condition) {
     long highest = Limit.ALL;
-    if (areAllOf(window)) {
+    if (numbersOrRanks(window)) {
       for (Term conjunct : Logic.conjuncts(condition)) {
         if (conjunct instanceof Term.Call(String operator, List<Term> operands, _)
             && Set.of("<", "<=", "=").contains(operator)

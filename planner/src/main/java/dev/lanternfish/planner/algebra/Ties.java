@@ -67,13 +67,14 @@ public final class Ties {
                       window.partitionBy(),
                       total(window.orderBy(), window.input()),
                       window.calls());
-              case Rel.FirstPassing first ->
+              case Rel.FirstPassing first when !first.withTies() ->
                   new Rel.FirstPassing(
                       first.input(),
                       first.condition(),
                       first.partitionBy(),
                       total(first.orderBy(), first.input()),
-                      first.count());
+                      first.count(),
+                      false);
               default -> node;
             });
   }

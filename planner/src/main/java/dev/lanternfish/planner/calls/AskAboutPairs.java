@@ -33,6 +33,13 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** Takes the join's left side with what is deferred of it. */
   Deferred apply(Deferred left, Demand demand) {
     List<Term> conjuncts = Logic.conjuncts(join.condition());
+    if (join.kind() == JoinKind.LEFT
+        && !Terms.isVolatile(join.condition())
+        && demand.mayPace(join.left())
+        && demand.takesFewOf(join.left(), estimator)
+        && canList()) {
+      return LeftJoinByRow.apply(join, left, linking());
+    }
     if (join.kind().putsOutPairs() || conjuncts.stream().anyMatch(this::nullMatters)) {
       return left.over(asSubquery(conjuncts, false));
     }
@@ -83,11 +90,14 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** Whether it is affordable to list the pairs of each left row. */
   boolean canList() {
     CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(join.condition()));
-    Estimate left = estimator.of(join.left());
     Rel pairs =
         new Rel.Join(JoinKind.INNER, join.left(), join.right(), Logic.and(conditions.cheap()));
     return estimator.of(pairs).rows() <= FEW_PAIRS
-        || left.rows() <= left.distinct(List.copyOf(linking())) * MAX_REPEATS;
+        || repeatFewPartners(estimator.of(join.left()), linking());
+  }
+
+  static boolean repeatFewPartners(Estimate left, List<Variable> linking) {
+    return left.rows() <= left.distinct(List.copyOf(linking)) * MAX_REPEATS;
   }
 
   /**
@@ -103,15 +113,13 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
             semi ? JoinKind.INNER : JoinKind.LEFT,
             rows.rel(),
             semi ? join.right() : new Rel.Compute(join.right(), List.of(present)),
-            Terms.substitute(Logic.and(conditions.cheap()), rows.renamed()));
+            rows.rename(Logic.and(conditions.cheap())));
     List<Term> tests = new ArrayList<>(semi ? List.of() : List.of(present.variable()));
     tests.addAll(left.predicates());
     tests.addAll(conditions.costly());
     Variable found =
         Objects.requireNonNullElseGet(join.mark(), () -> new Variable("found", SqlType.BOOLEAN));
-    Rel tested =
-        GatedCalls.anyPasses(
-            pairs, rows.keys(), Terms.substitute(Logic.and(tests), rows.renamed()), found);
+    Rel tested = GatedCalls.anyPasses(pairs, rows.keys(), rows.rename(Logic.and(tests)), found);
     return switch (join.kind()) {
       case SEMI -> new Deferred(new Rel.Filter(tested, found), left.values(), List.of());
       case ANTI -> left.over(new Rel.Filter(tested, Logic.not(found)));

@@ -4,7 +4,6 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
@@ -62,7 +61,11 @@ public final class DeferCalls {
                   .map(branch -> defer(branch.rel(), demand.shared()))
                   .toList());
       case Rel.Unary unary -> {
-        Deferred input = defer(unary.input(), demand.below(unary)).readyFor(Rels.terms(unary));
+        Demand below =
+            unary instanceof Rel.Aggregate aggregate
+                ? demand.belowGroups(aggregate, estimator)
+                : demand.below(unary);
+        Deferred input = defer(unary.input(), below).readyFor(Rels.terms(unary));
         yield through(Rels.mapTerms(unary, input::inline), input, demand);
       }
     };
@@ -86,12 +89,7 @@ public final class DeferCalls {
                 .toList();
         yield input.over(Rels.compute(input.rel(), now)).plus(later, List.of());
       }
-      case Rel.Filter filter -> {
-        CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(filter.condition()));
-        yield input
-            .over(Rels.filter(input.rel(), conditions.cheap()))
-            .plus(Map.of(), conditions.costly());
-      }
+      case Rel.Filter filter -> input.where(filter.condition());
       case Rel.Aggregate aggregate ->
           Deferred.of(new FirstOfEachGroup(input, demand, estimator).aggregate(aggregate));
       case Rel.Window window ->

@@ -167,7 +167,7 @@ final class DeferThroughJoin {
                     Terms.anyPart(
                         conjunct, part -> part instanceof Term.ModelAnswer && uses(part, held)))
         && held.predicates().isEmpty()
-        && estimator.of(held.rel()).fitsOneTask(Rels.variables(held.rel()));
+        && estimator.of(held.rel()).isWorthHolding(Rels.variables(held.rel()), rows(asked));
   }
 
   private Optional<Equality> asKey(Term conjunct) {

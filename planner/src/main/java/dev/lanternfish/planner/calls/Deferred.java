@@ -45,6 +45,12 @@ record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
     return Terms.hasCalls(value) || (Terms.needsItsGuard(value) && !predicates.isEmpty());
   }
 
+  /** Tests the cheap parts of a condition here, and defers the rest. */
+  Deferred where(Term condition) {
+    CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(condition));
+    return over(Rels.filter(rel, conditions.cheap())).plus(Map.of(), conditions.costly());
+  }
+
   /** Tests the predicates here. */
   Deferred filtered() {
     return new Deferred(Rels.filter(rel, predicates), values, List.of());

@@ -1,12 +1,14 @@
 package dev.lanternfish.planner.calls;
 
 import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,8 @@ record Demand(boolean limited, Set<Variable> sortedBy, long pacedRows, Term cond
   static final Demand ALL = new Demand(false, Set.of(), Limit.ALL, Logic.TRUE);
   static final Demand READ_IN_PART = new Demand(true, Set.of(), Limit.ALL, Logic.TRUE);
 
+  private static final double MIN_ROWS_FOR_EACH_TAKEN = 20;
+
   Demand below(Rel.Unary node) {
     return switch (node) {
       case Rel.Limit limit when limit.count() != Limit.ALL ->
@@ -33,14 +37,27 @@ record Demand(boolean limited, Set<Variable> sortedBy, long pacedRows, Term cond
           new Demand(limited, Terms.variables(Rels.terms(sort)), pacedRows, Logic.TRUE);
       case Rel.Window window ->
           new Demand(limited, Set.copyOf(Rels.defined(window)), Limit.ALL, Logic.TRUE);
-      case Rel.Compute compute -> {
-        Map<Variable, Term> definitions = Terms.definitions(compute.assignments());
-        List<Term> keys = sortedBy.stream().map(key -> definitions.getOrDefault(key, key)).toList();
-        yield new Demand(limited, Terms.variables(keys), pacedRows, Logic.TRUE);
-      }
+      case Rel.Compute compute ->
+          new Demand(limited, sortedBefore(compute.assignments()), pacedRows, Logic.TRUE);
       case Rel.Filter filter -> new Demand(limited, sortedBy, pacedRows, filter.condition());
       default -> new Demand(limited, sortedBy, pacedRows, Logic.TRUE);
     };
+  }
+
+  /** For the input of an aggregate, which a LIMIT can pace if it has many groups. */
+  Demand belowGroups(Rel.Aggregate aggregate, Estimator estimator) {
+    return pacedRows != Limit.ALL
+            && sortedBy.stream().limit(1).allMatch(Terms.definitions(aggregate.keys())::containsKey)
+            && PaceCalls.hasManyGroups(
+                estimator.of(aggregate.input()), aggregate.keyValues(), pacedRows)
+        ? new Demand(false, sortedBefore(aggregate.keys()), pacedRows, Logic.TRUE)
+        : ALL;
+  }
+
+  private Set<Variable> sortedBefore(List<Assignment> assignments) {
+    Map<Variable, Term> definitions = Terms.definitions(assignments);
+    return Terms.variables(
+        sortedBy.stream().map(key -> definitions.getOrDefault(key, key)).toList());
   }
 
   /** For an input of a join or a union. */
@@ -50,5 +67,17 @@ record Demand(boolean limited, Set<Variable> sortedBy, long pacedRows, Term cond
 
   boolean canPace(Rel rel) {
     return pacedRows != Limit.ALL && Rels.variables(rel).containsAll(sortedBy);
+  }
+
+  /** The same, if rows that tie on the first key turn out to be few. */
+  boolean mayPace(Rel rel) {
+    return pacedRows != Limit.ALL
+        && sortedBy.stream().limit(1).allMatch(Rels.variables(rel)::contains);
+  }
+
+  /** Whether pacing these rows saves enough to make up for asking more about each of them. */
+  boolean takesFewOf(Rel rel, Estimator estimator) {
+    return estimator.of(rel).knownDistinct(List.copyOf(Rels.variables(rel)))
+        >= pacedRows * MIN_ROWS_FOR_EACH_TAKEN;
   }
 }

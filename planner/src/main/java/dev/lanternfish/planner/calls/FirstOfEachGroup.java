@@ -35,22 +35,24 @@ record FirstOfEachGroup(Deferred input, Demand demand, Estimator estimator) {
         && filter == null
         && canStop(aggregate, aggregate.keyValues())) {
       Ordering order = new Ordering(arguments.getFirst(), function.equals("max"), false);
-      return Rels.withInput(aggregate, first(aggregate.keyValues(), List.of(order), 1));
+      return Rels.withInput(aggregate, first(aggregate.keyValues(), List.of(order), 1, false));
     }
     return Rels.withInput(aggregate, input.filtered().rel());
   }
 
-  /** The input of a window, of which a filter above may keep only the first row numbers. */
+  /** The input of a window, of which a filter above may keep only the first numbers or ranks. */
   Deferred forWindow(Rel.Window window) {
     long count = RowNumbers.highestKept(window, demand.condition());
     return count != Limit.ALL && canStop(window, window.partitionBy())
         ? new Deferred(
-            first(window.partitionBy(), window.orderBy(), count), input.values(), List.of())
+            first(window.partitionBy(), window.orderBy(), count, !RowNumbers.areAllOf(window)),
+            input.values(),
+            List.of())
         : input.filtered();
   }
 
-  private Rel first(List<Term> keys, List<Ordering> order, long count) {
-    return new Rel.FirstPassing(input.rel(), condition(), keys, order, count);
+  private Rel first(List<Term> keys, List<Ordering> order, long count, boolean withTies) {
+    return new Rel.FirstPassing(input.rel(), condition(), keys, order, count, withTies);
   }
 
   private Term condition() {

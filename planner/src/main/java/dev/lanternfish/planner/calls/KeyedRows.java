@@ -6,9 +6,11 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,5 +41,10 @@ record KeyedRows(Rel rel, List<Assignment> keys, Map<Variable, Variable> renamed
             copy);
     keys.add(new Assignment(copy.fresh(), copy));
     return new KeyedRows(numbered, keys, renamed);
+  }
+
+  /** A term about the original's rows, put to the copy's. */
+  Term rename(Term term) {
+    return Terms.substitute(term, renamed);
   }
 }

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -22,8 +23,8 @@ import java.util.stream.Stream;
 /**
  * Lets each LIMIT stop the calls below it. Calls just below it are told its count. Those further
  * down are paced by it, if the nodes in between can stream: filters, set-returning functions, joins
- * whose other side can be held, and aggregates of sorted rows. A sort in between moves below the
- * calls.
+ * whose other side can be held, and aggregates and windows of sorted rows. A sort in between moves
+ * below the calls.
  */
 public final class PaceCalls {
   /** If more rows than this tie on the keys that could be sorted first, pacing only slows them. */
@@ -74,7 +75,8 @@ public final class PaceCalls {
 
   private Optional<Paced> pace(Rel rel, List<Ordering> order, Pace pace) {
     return switch (rel) {
-      case Rel.Sort sort when order.isEmpty() -> throughSort(sort, pace);
+      case Rel.Sort sort when order.isEmpty() ->
+          inOrder(sort.input(), sort.orderBy(), pace).map(sorted -> new Paced(sorted, List.of()));
       case Rel.Filter filter ->
           pace(filter.input(), order, Pace.AHEAD).map(input -> input.under(filter));
       case Rel.Compute compute -> {
@@ -104,19 +106,48 @@ public final class PaceCalls {
           GatedCalls.of(aggregate)
               .map(any -> throughFirstMatch(aggregate, any.calls(), order))
               .orElseGet(() -> throughGroups(aggregate, order));
+      case Rel.FirstPassing first ->
+          GatedCalls.of(first).flatMap(gated -> throughFirstPassing(gated, order));
+      case Rel.Window window -> throughWindow(window, order, pace);
       default -> Optional.empty();
     };
   }
 
-  private Optional<Paced> throughSort(Rel.Sort sort, Pace pace) {
-    return pace(sort.input(), sort.orderBy(), pace)
+  /** The relation in the whole of this order. */
+  private Optional<Rel> inOrder(Rel rel, List<Ordering> order, Pace pace) {
+    return pace(rel, order, pace)
         .map(
             input ->
-                new Paced(
-                    input.order.size() == sort.orderBy().size()
-                        ? input.rel
-                        : new Rel.Sort(input.rel, sort.orderBy(), input.order.size()),
-                    List.of()));
+                input.order.size() == order.size()
+                    ? input.rel
+                    : new Rel.Sort(input.rel, order, input.order.size()));
+  }
+
+  private Optional<Paced> throughWindow(Rel.Window window, List<Ordering> order, Pace pace) {
+    WindowOrder rows = WindowOrder.of(window, order);
+    List<Ordering> kept = order.subList(0, rows.keptKeys());
+    boolean streams =
+        window.calls().stream().allMatch(call -> WindowOrder.needsOnlyNearRows(window, call))
+            || hasManyGroups(window.input(), window.partitionBy());
+    return streams && leavesFewTies(window, kept, order)
+        ? inOrder(window.input(), rows.keys(), pace)
+            .map(input -> new Paced(Rels.withInput(window, input), kept))
+        : Optional.empty();
+  }
+
+  /** The gate gives its rows in the order of their groups. */
+  private Optional<Paced> throughFirstPassing(GatedCalls first, List<Ordering> order) {
+    Rel rows = first.calls().input();
+    List<Ordering> ofGroups =
+        order.stream().takeWhile(key -> first.keys().contains(key.value())).toList();
+    double most = estimator.of(rows).distinct(first.keys()) * first.count();
+    if (first.keys().isEmpty()
+        || most <= limit.rowsRead()
+        || (ofGroups.isEmpty() && !order.isEmpty())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        sorted(rows, ofGroups).under(paced(first.calls(), Pace.AHEAD)).under(first.node()));
   }
 
   private Optional<Paced> throughLeft(Rel.Join join, List<Ordering> order, Pace pace) {
@@ -124,7 +155,9 @@ public final class PaceCalls {
     // Padded rows leave after the others of their page.
     if (join.kind() == JoinKind.FULL
         || (pads && !order.isEmpty())
-        || !estimator.of(join.right()).fitsOneTask(Rels.variables(join.right()))) {
+        || !estimator
+            .of(join.right())
+            .isWorthHolding(Rels.variables(join.right()), estimator.of(join.left()).rows())) {
       return Optional.empty();
     }
     boolean drops = !join.kind().keepsEveryLeftRow();
@@ -141,9 +174,13 @@ public final class PaceCalls {
 
   /** Sorts the rows into their groups, if the LIMIT is expected to leave out most of those. */
   private Optional<Paced> throughGroups(Rel.Aggregate aggregate, List<Ordering> order) {
-    List<Ordering> ofGroups = known(aggregate.input(), substitute(order, aggregate.keys()));
-    double groups = estimator.of(aggregate.input()).knownDistinct(aggregate.keyValues());
-    if (ofGroups.size() < order.size() || groups / 2 < limit.rowsRead()) {
+    List<Ordering> ofGroups = ofGroups(aggregate, aggregate.input(), order);
+    List<Ordering> kept = order.subList(0, ofGroups.size());
+    // A gate below has done the sorting already, and judges for itself.
+    boolean pays =
+        aggregate.input() instanceof Rel.FirstPassing
+            || hasManyGroups(aggregate.input(), aggregate.keyValues());
+    if (!pays || !leavesFewTies(aggregate, kept, order)) {
       return Optional.empty();
     }
     List<Ordering> ofRows =
@@ -154,19 +191,42 @@ public final class PaceCalls {
             .toList();
     return pace(aggregate.input(), ofRows, Pace.AHEAD)
         .filter(rows -> rows.order.size() == ofRows.size())
-        .map(rows -> new Paced(Rels.withInput(aggregate, rows.rel), order));
+        .map(rows -> new Paced(Rels.withInput(aggregate, rows.rel), kept));
+  }
+
+  private boolean hasManyGroups(Rel rows, List<Term> keys) {
+    return hasManyGroups(estimator.of(rows), keys, limit.rowsRead());
+  }
+
+  /** Whether a LIMIT that reads so many rows is expected to leave out most of the groups. */
+  static boolean hasManyGroups(Estimate rows, List<Term> keys, long rowsRead) {
+    return rows.knownDistinct(keys) / 2 >= rowsRead;
   }
 
   private Optional<Paced> throughFirstMatch(
       Rel.Aggregate aggregate, Rel.Calls calls, List<Ordering> order) {
     Rel rows = calls.input();
-    return knownIn(rows, substitute(order, aggregate.keys()))
+    return Optional.of(ofGroups(aggregate, rows, order))
+        .filter(known -> leavesFewTies(rows, known, order))
         .map(
             known ->
                 sorted(rows, known)
                     .under(paced(calls, Pace.AHEAD))
                     .under(aggregate)
                     .orderedAs(order));
+  }
+
+  /** The first keys of the order that an aggregate's rows can be sorted by, with no group torn. */
+  private static List<Ordering> ofGroups(Rel.Aggregate aggregate, Rel rows, List<Ordering> order) {
+    List<Ordering> sameInGroup =
+        order.stream()
+            .takeWhile(
+                key ->
+                    key.value() instanceof Variable
+                        || Terms.variables(key.value()).stream()
+                            .noneMatch(used -> Equality.hasSpellings(used.type())))
+            .toList();
+    return known(rows, substitute(sameInGroup, aggregate.keys()));
   }
 
   private static Rel paced(Rel.Calls calls, Pace pace) {
@@ -199,12 +259,15 @@ public final class PaceCalls {
 
   /** The same, unless they leave too many ties. */
   private Optional<List<Ordering>> knownIn(Rel rel, List<Ordering> order) {
-    List<Ordering> known = known(rel, order);
-    if (known.size() == order.size()) {
-      return Optional.of(known);
+    return Optional.of(known(rel, order)).filter(known -> leavesFewTies(rel, known, order));
+  }
+
+  private boolean leavesFewTies(Rel rel, List<Ordering> first, List<Ordering> order) {
+    if (first.size() == order.size()) {
+      return true;
     }
     Estimate size = estimator.of(rel);
-    double runs = size.distinct(known.stream().map(Ordering::value).toList());
-    return known.isEmpty() || size.rows() > runs * MAX_TIES ? Optional.empty() : Optional.of(known);
+    double runs = size.distinct(first.stream().map(Ordering::value).toList());
+    return !first.isEmpty() && size.rows() <= runs * MAX_TIES;
   }
 }

@@ -24,12 +24,6 @@ import java.util.function.Function;
  * @param defer defers the calls of a join's side
  */
 record SearchTogether(Function<Rel, Deferred> defer, Estimator estimator) {
-  /**
-   * A row that fails one search still pays for the others. So there must be this many times more
-   * rows than the LIMIT takes.
-   */
-  private static final double MIN_ROWS_FOR_EACH_TAKEN = 20;
-
   /** Empty if the join is better planned alone. */
   Optional<Deferred> apply(Rel.Join top, Demand demand) {
     List<Rel.Join> stacked = new ArrayList<>();
@@ -42,11 +36,10 @@ record SearchTogether(Function<Rel, Deferred> defer, Estimator estimator) {
       return Optional.empty();
     }
     Deferred rows = defer.apply(base).readyToRepeat();
-    double distinctRows =
-        estimator.of(rows.rel()).knownDistinct(List.copyOf(Rels.variables(rows.rel())));
     List<Rel.Join> searches = stacked.stream().map(join -> search(join, rows)).toList();
+    // A row that fails one search still pays for the others.
     return demand.canPace(rows.rel())
-            && distinctRows >= demand.pacedRows() * MIN_ROWS_FOR_EACH_TAKEN
+            && demand.takesFewOf(rows.rel(), estimator)
             && searches.stream().allMatch(this::canList)
         ? Optional.of(together(rows, searches))
         : Optional.empty();
@@ -115,13 +108,12 @@ record SearchTogether(Function<Rel, Deferred> defer, Estimator estimator) {
               JoinKind.LEFT,
               pairs,
               new Rel.Compute(searches.get(i).right(), List.of(own)),
-              Terms.substitute(listed, keyed.renamed()));
+              keyed.rename(listed));
       Term passes =
           Logic.and(List.of(Logic.and(rows.predicates()), Logic.and(conditions.costly())));
       test = Logic.choose(Logic.not(Logic.isNull(own.variable())), passes, test);
     }
-    Rel kept =
-        whereAllAsWanted(pairs, keyed, Terms.substitute(test, keyed.renamed()), number, wanted);
+    Rel kept = whereAllAsWanted(pairs, keyed, keyed.rename(test), number, wanted);
     // A search that must find a pair has tested the rows' own predicates.
     return searches.stream().anyMatch(search -> search.kind() == JoinKind.SEMI)
         ? new Deferred(kept, rows.values(), List.of())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -84,7 +85,7 @@ public final class SkipDroppedGroups {
   }
 
   private Rel rewrite() {
-    Rel kept = keys.isEmpty() || !needsNoModel(grouping) ? null : keptGroups();
+    Rel kept = keys.isEmpty() ? null : needsNoModel(grouping) ? keptGroups() : firstRowsOfWindow();
     if (kept == null) {
       return path.getFirst();
     }
@@ -142,6 +143,40 @@ public final class SkipDroppedGroups {
       }
     }
     return kept;
+  }
+
+  /**
+   * The rows that a LIMIT takes from a window over a model predicate, in an order that the window
+   * cannot stream in. The LIMIT stops this run's calls, and the second run shares them.
+   */
+  private @Nullable Rel firstRowsOfWindow() {
+    Rel rows = grouping;
+    int step = path.size() - 2;
+    while (step >= 0
+        && (path.get(step) instanceof Rel.Compute || path.get(step) instanceof Rel.Sort)) {
+      rows = path.get(step--);
+    }
+    if (!(grouping instanceof Rel.Window window)
+        || step < 0
+        || !(path.get(step) instanceof Rel.Limit limit)
+        || limit.count() == Limit.ALL
+        || Rels.order(rows).isEmpty()
+        || WindowOrder.of(window, Rels.order(rows)).keptKeys() > 0) {
+      return null;
+    }
+    Rel first = new Rel.Limit(rows, 0, limit.rowsRead());
+    List<Rel> run = Rels.nodes(keysOf(first));
+    return run.stream().noneMatch(node -> node instanceof Rel.Window)
+            && run.size() <= MAX_COPIED_NODES
+            && keys.stream()
+                .noneMatch(
+                    key ->
+                        Terms.hasCalls(key)
+                            || Terms.needsItsGuard(key)
+                            || Terms.uses(key, Rels.answers(window)))
+            && Ties.isRepeatable(keysOf(rows))
+        ? first
+        : null;
   }
 
   private List<Term> cheapConjuncts(Rel.Filter filter) {

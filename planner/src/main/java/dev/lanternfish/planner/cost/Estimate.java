@@ -15,6 +15,11 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
   /** The most that one task is given to hold of a join's side, where there is a choice. */
   public static final double MAX_HELD_BYTES = 64 << 20;
 
+  private static final double MAX_SPILLED_BYTES = 4L << 30;
+
+  /** A spilled join reads about this much, a few times over, while the quota allows one call. */
+  private static final double BYTES_FOR_A_CALL = 1_000;
+
   private static final double FIXED_WIDTH_BYTES = 8;
   private static final double GUESSED_TEXT_BYTES = 100;
 
@@ -91,8 +96,10 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
         * Math.max(1, variables.stream().mapToDouble(variable -> of(variable).bytes()).sum());
   }
 
-  public boolean fitsOneTask(Collection<Variable> variables) {
-    return bytes(variables) <= MAX_HELD_BYTES;
+  /** Whether to bring these rows to one task, and its disk, so that a LIMIT can spare the calls. */
+  public boolean isWorthHolding(Collection<Variable> variables, double calls) {
+    return bytes(variables)
+        <= Math.clamp(calls * BYTES_FOR_A_CALL, MAX_HELD_BYTES, MAX_SPILLED_BYTES);
   }
 
   /**

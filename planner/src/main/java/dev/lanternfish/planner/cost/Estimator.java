@@ -176,7 +176,7 @@ public final class Estimator {
   private Estimate firstOfEach(Rel.Window window, Term condition) {
     Estimate input = of(window);
     long highest = RowNumbers.highestKept(window, condition);
-    return highest == Limit.ALL
+    return highest == Limit.ALL || !RowNumbers.areAllOf(window)
         ? filtered(input, condition)
         : input.withRows(Math.min(input.rows(), input.distinct(window.partitionBy()) * highest));
   }

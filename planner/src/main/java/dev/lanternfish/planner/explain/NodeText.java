@@ -69,8 +69,17 @@ record NodeText(Annotations annotations, ZoneId zone) {
                   + clause(
                       ", already in order by ",
                       in.order(sort.keys().subList(0, sort.presorted()))));
-      case GroupGate gate -> List.of("Gate by " + in.columns(gate.keys()));
-      case FirstRows first -> List.of("FirstRows until " + first.count() + " of a group pass");
+      case GroupGate gate ->
+          List.of(
+              "Gate by "
+                  + in.columns(gate.keys())
+                  + clause(" with ties on ", in.columns(gate.ties())));
+      case FirstRows first ->
+          List.of(
+              "FirstRows until "
+                  + first.count()
+                  + " of a group pass"
+                  + manner(false, first.pace()));
       case FirstMatch match -> List.of("FirstMatch" + manner(match.keepOrder(), match.pace()));
       case TopK top -> List.of("Top " + top.count() + " by " + in.order(top.keys()));
       case Aggregate aggregate -> List.of(aggregate(aggregate, in));

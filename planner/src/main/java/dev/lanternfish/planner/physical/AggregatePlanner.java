@@ -121,7 +121,7 @@ record AggregatePlanner(FlowBuilder flows) {
             operands.columns(window.partitionBy()),
             operands.sortKeys(window.orderBy()),
             functions);
-    return flows.extend(grouped, node, Rels.defined(window)).withOrder(false);
+    return flows.extend(grouped, node, Rels.defined(window)).withOrder(node.isPaced());
   }
 
   private static Window.Bound bound(Rel.Bound bound, Operands operands) {

@@ -73,10 +73,11 @@ record CallPlanner(FlowBuilder flows) {
         .withOrder(!order.isEmpty());
   }
 
-  Flow firstPassing(GatedCalls first, Flow input, Set<Variable> needed) {
-    Flow tested = test(first, gate(first, List.of(), input).flow(), needed);
-    Flow rows = flows.then(tested, new FirstRows(tested.node(), first.count()), tested.columns());
-    return flows.filter(rows, rows.columns().get(1));
+  Flow firstPassing(GatedCalls first, List<Ordering> order, Flow input, Set<Variable> needed) {
+    Flow tested = test(first, gate(first, order, input).flow(), needed);
+    FirstRows node = new FirstRows(tested.node(), first.count(), first.calls().pace());
+    Flow rows = flows.then(tested, node, tested.columns());
+    return node.isPaced() ? rows.withOrder(true) : flows.filter(rows, rows.columns().get(1));
   }
 
   /**
@@ -100,7 +101,7 @@ record CallPlanner(FlowBuilder flows) {
     return new Operands(
         flows.extend(
             grouped,
-            new GroupGate(grouped.node(), operands.columns(keys)),
+            new GroupGate(grouped.node(), operands.columns(keys), operands.columns(gated.ties())),
             List.of(new Variable("group", SqlType.BIGINT))),
         operands.variables());
   }

@@ -229,7 +229,11 @@ public final class PhysicalPlanner {
     below.addAll(Terms.variables(Rels.terms(gated.calls())));
     Rel rows = gated.calls().input();
     if (gated.node() instanceof Rel.FirstPassing) {
-      return callPlanner.firstPassing(gated, plan(rows, Sets.union(below, needed), false), needed);
+      below.addAll(needed);
+      return gated.calls().isStopped() && rows instanceof Rel.Sort sort
+          ? callPlanner.firstPassing(
+              gated, sort.orderBy(), plan(sort.input(), below, false), needed)
+          : callPlanner.firstPassing(gated, List.of(), plan(rows, below, false), needed);
     }
     return rows instanceof Rel.Sort sort
         ? callPlanner.firstMatch(gated, sort.orderBy(), plan(sort.input(), below, false))

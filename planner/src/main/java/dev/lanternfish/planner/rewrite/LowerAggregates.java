@@ -41,6 +41,20 @@ public final class LowerAggregates {
             });
   }
 
+  /** The same call under another name, of only the rows that meet a condition. */
+  public static Rel.AggregateValue onlyWhere(
+      Term condition, Rel.AggregateValue call, Variable name) {
+    return new Rel.AggregateValue(
+        name,
+        call.function(),
+        guarded(call.arguments(), condition),
+        call.distinct(),
+        call.filter() == null ? condition : Logic.when(condition, call.filter()),
+        call.orderBy().stream()
+            .map(key -> key.withValue(guarded(key.value(), condition)))
+            .toList());
+  }
+
   private static Rel.AggregateValue lower(Rel.AggregateValue call, Rel input) {
     boolean takesInputOrder =
         call.orderBy().isEmpty() && !call.distinct() && call.function().endsWith("_agg");

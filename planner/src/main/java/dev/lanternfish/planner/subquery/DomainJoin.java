@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -14,6 +13,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
@@ -25,7 +25,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -69,11 +68,7 @@ public final class DomainJoin {
         List.copyOf(Sets.intersection(Rels.free(join.right()), Rels.variables(join.left())));
     List<Assignment> spellings =
         outer.stream()
-            .filter(
-                value ->
-                    value.type().precision() == SqlType.UNBOUNDED
-                        && Set.of(Kind.NUMERIC, Kind.INTERVAL, Kind.JSONB)
-                            .contains(value.type().kind()))
+            .filter(value -> Equality.hasSpellings(value.type()))
             .map(
                 value ->
                     Assignment.of(

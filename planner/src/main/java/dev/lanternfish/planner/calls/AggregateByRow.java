@@ -1,0 +1,139 @@
+package dev.lanternfish.planner.calls;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.rewrite.LowerAggregates;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Where a LIMIT takes a few of many rows that are each joined to one group of aggregated answers,
+ * as for a correlated count, joins first and aggregates each row's own partners. Then the LIMIT can
+ * pace the calls.
+ */
+public record AggregateByRow(Estimator estimator) {
+  public Rel apply(Rel rel) {
+    return apply(rel, Demand.ALL);
+  }
+
+  private Rel apply(Rel rel, Demand demand) {
+    Demand below = rel instanceof Rel.Unary unary ? demand.below(unary) : Demand.ALL;
+    Rel node = Rels.mapInputs(rel, input -> apply(input, below));
+    if (!(node instanceof Rel.Join join)) {
+      return node;
+    }
+    return byRow(join, demand)
+        .or(
+            () ->
+                join.kind() == JoinKind.INNER && !Rels.isLateral(join)
+                    ? byRow(Rels.rejoin(join, join.right(), join.left()), demand)
+                    : Optional.empty())
+        .orElse(join);
+  }
+
+  private Optional<Rel> byRow(Rel.Join join, Demand demand) {
+    // The left rows' own model predicates are asked after the rows have been numbered.
+    Rel rows = join.left();
+    List<Term> predicates = new ArrayList<>();
+    while (rows instanceof Rel.Filter filter && Terms.hasCalls(filter.condition())) {
+      predicates.addAll(Logic.conjuncts(filter.condition()));
+      rows = filter.input();
+    }
+    JoinedGroups groups = demand.mayPace(rows) ? JoinedGroups.of(join).orElse(null) : null;
+    if (groups == null || !canMove(join, rows, groups) || !demand.takesFewOf(rows, estimator)) {
+      return Optional.empty();
+    }
+    Rel partners = Rels.filter(groups.aggregate().input(), groups.links());
+    List<Variable> linking =
+        List.copyOf(Sets.intersection(Rels.free(partners), Rels.variables(rows)));
+    if (!AskAboutPairs.repeatFewPartners(estimator.of(rows), linking)) {
+      return Optional.empty();
+    }
+    KeyedRows keyed = KeyedRows.of(rows, linking);
+    Assignment present = Assignment.of("present", Logic.TRUE);
+    Rel pairs =
+        new Rel.Join(
+            JoinKind.LEFT,
+            Rels.filter(keyed.rel(), List.of(keyed.rename(Logic.and(predicates)))),
+            new Rel.Compute(
+                Rels.rewrite(
+                    groups.aggregate().input(), node -> Rels.mapTerms(node, keyed::rename)),
+                List.of(present)),
+            keyed.rename(Logic.and(groups.links())));
+    return Optional.of(aggregated(join.kind(), groups, keyed, pairs, present.variable()));
+  }
+
+  private static boolean canMove(Rel.Join join, Rel rows, JoinedGroups groups) {
+    return (join.kind() == JoinKind.INNER
+            || join.kind() == JoinKind.LEFT
+            || join.kind() == JoinKind.SINGLE
+            || join.kind() == JoinKind.SEMI
+            || join.kind() == JoinKind.ANTI)
+        && Rels.hasCalls(groups.aggregate())
+        && !Rels.hasCalls(rows)
+        && !Rels.anyTerm(join, Terms::isVolatile)
+        && Rels.free(join).isEmpty()
+        && Rels.nodes(rows).stream()
+            .noneMatch(node -> node instanceof Rel.Join below && Rels.isLateral(below));
+  }
+
+  /** Groups the pairs by their left rows, and gives what the join would have. */
+  private static Rel aggregated(
+      JoinKind kind, JoinedGroups groups, KeyedRows keyed, Rel pairs, Variable present) {
+    Variable size = new Variable("partners", SqlType.BIGINT);
+    List<Rel.AggregateValue> calls = new ArrayList<>(groups.aggregate().calls());
+    for (Assignment key : groups.aggregate().keys()) {
+      calls.add(call(key.variable(), "any_value", List.of(key.value())));
+    }
+    calls.add(call(size, "count", List.of()));
+    Map<Variable, Variable> results = new HashMap<>();
+    calls.replaceAll(
+        call ->
+            LowerAggregates.onlyWhere(
+                present, call, results.computeIfAbsent(call.variable(), Variable::fresh)));
+    Rel byRow = Rels.mapTerms(new Rel.Aggregate(pairs, keyed.keys(), calls), keyed::rename);
+
+    // Without keys an aggregate has its row even for no partners.
+    Term found =
+        groups.aggregate().keys().isEmpty()
+            ? Logic.TRUE
+            : Logic.compare(size, ">", Terms.bigint(0));
+    Term met = Logic.and(groups.conditions());
+    Term matches = Terms.substitute(Logic.isTrue(onlyIf(found, met)), results);
+    Rel kept =
+        kind.keepsEveryLeftRow()
+            ? byRow
+            : Rels.filter(byRow, List.of(kind == JoinKind.ANTI ? Logic.not(matches) : matches));
+    List<Assignment> values = new ArrayList<>();
+    if (kind.putsOutPairs()) {
+      Term matched = kind.keepsEveryLeftRow() ? matches : Logic.TRUE;
+      groups
+          .values()
+          .forEach(
+              (name, value) ->
+                  values.add(
+                      new Assignment(name, onlyIf(matched, Terms.substitute(value, results)))));
+    }
+    return Rels.compute(kept, values);
+  }
+
+  private static Term onlyIf(Term condition, Term value) {
+    return condition.equals(Logic.TRUE) ? value : Logic.when(condition, value);
+  }
+
+  private static Rel.AggregateValue call(Variable result, String function, List<Term> arguments) {
+    return new Rel.AggregateValue(result, function, arguments, false, null, List.of());
+  }
+}
