@@ -121,23 +121,28 @@ the counted statements lay near enough to a fault to be excused. It was tightene
 | change | where it stops, and why |
 |---|---|
 | No slack for an unhedged select list that met no fault | "Met" goes by the statement's whole life, not its requests, since the promise gives slack whenever a node fails. One that still sends after 3.5 s keeps the slack for repeats only: a node that a slow machine silences is given up after 4 s, and its retries are allowed |
-| A fault excuses repeats only if it overlaps the time from the first request to the last | A fault counts from 0.1 s early, since its time and the arrivals come from two clocks, and a retry can follow a kill at once |
-| `--fault-times` gives the real faults on separate machines | Without the file, the whole load is still one fault |
+| A fault excuses repeats only if it overlaps the time from the first request to the last | That time ends 0.1 s late, since faults and arrivals are timed by two clocks, and a retry can follow a kill at once. It never reaches outside the statement's life. At first it did, and three recorded statements gained an excuse from a fault that began after they had ended |
+| `--fault-times` gives the real faults on separate machines | Without the file, the whole load is still one fault. With it, a statement that meets two faults has two excuses, as on one machine |
 
 We did not excuse a repeat of every input in each long statement. That would cover any stall, but a gateway outage makes
 statements long too, and needless repeats after it would pass.
 
 | runs | statements counted | excused, by the statement's life | excused, by its requests | allowed no slack |
 |---|---|---|---|---|
-| Full, seeds 8411 and 8412, 6 cores | 407 | 363 | 361 | 14 |
+| Full, seeds 8411 and 8412, 6 cores | 407 | 363 | 360 | 14 |
 | `PromisesTest` six times, five of them on 2 cores | 147 | 99 | 95 | 14 |
-| `--fault-times` with four pauses of 7 s in 200 s, 2 cores | 177 | 33 | 34 | 39 |
+| `--fault-times` with four pauses of 7 s in 200 s, 2 cores | 177 | 33 | 33 | 39 |
 | `--fault-times` with no fault, 2 cores shared with four busy loops | 201 | 0 | 0 | 54 |
 | Eight gateway outages, 2 cores | 57 | 0 | 0 | 17 |
 
 None broke the rule. The runs with `--fault-times` used a cluster on one machine.
 
+To imitate a slow machine, two runs on 2 cores paused a worker 42 times in all, for 2 to 5 s, without telling the check. Of 338
+counted statements 20 had repeats, and each of those still sent requests 4.2 s after it began. One was reported though it kept
+the promise: 36 embedding inputs were asked again, against a slack of 32. Both earlier rules report it too. We left it, since
+excusing it would blind the check to needless repeats in every long statement.
+
 We expected the second change to excuse far fewer, and it did not. Faults come 2 to 8 s apart and each counts for 5 s more, so
-they cover most of a full run: 171 of its 361 excuses come from those 5 s alone. Only longer gaps between faults would change that
+they cover most of a full run: 172 of its 360 excuses come from those 5 s alone. Only longer gaps between faults would change that
 safely. The excuse is seldom used, though: 3 of the 407 statements had any repeat, and all kept within n + W x B with their repeats
 included.

@@ -17,8 +17,9 @@ record CallCount(Query query, History history, Limits limits) {
   private static final double CLOCK_ERROR_SECONDS = 0.1;
 
   /**
-   * A slow machine can silence a node too. Its work is given up 4 s after its last heartbeat, and
-   * so no sooner than this after the statement began.
+   * A slow machine can silence a node too. Its work is given up 4 s after its last heartbeat, so a
+   * stall that starts within a statement causes no retry sooner than this after the statement
+   * began.
    */
   private static final double STALL_SECONDS = 3.5;
 
@@ -63,10 +64,9 @@ record CallCount(Query query, History history, Limits limits) {
 
   /** The promise gives slack if a node fails at any time in the statement, even between calls. */
   private boolean isPromisedNoSlack() {
-    double ended = Math.max(query.reply().ended(), traffic().lastArrival);
     return query.shape() == Shape.SELECT_LIST
         && !query.hedging()
-        && outagesBetween(query.reply().began(), ended) == 0;
+        && outagesBetween(query.reply().began(), query.reply().ended()) == 0;
   }
 
   /**
@@ -74,7 +74,9 @@ record CallCount(Query query, History history, Limits limits) {
    * between that request and its retry excuses one repeat of each input, and no new input.
    */
   long excuses() {
-    return outagesBetween(traffic().firstArrival, traffic().lastArrival);
+    return outagesBetween(
+        Math.max(traffic().firstArrival, query.reply().began()),
+        Math.min(traffic().lastArrival + CLOCK_ERROR_SECONDS, query.reply().ended()));
   }
 
   private long answersLessRetries(String tag) {
@@ -93,7 +95,7 @@ record CallCount(Query query, History history, Limits limits) {
       return 0;
     }
     return history.all(Outage.class).stream()
-        .filter(outage -> outage.began() - CLOCK_ERROR_SECONDS <= to)
+        .filter(outage -> outage.began() <= to)
         .filter(outage -> from <= outage.ended() + AFTERMATH_SECONDS)
         .count();
   }

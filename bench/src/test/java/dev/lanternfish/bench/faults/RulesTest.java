@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.faults;
 
+import static dev.lanternfish.bench.faults.Picker.Kind.EXISTS;
 import static dev.lanternfish.bench.faults.Picker.Kind.JOIN;
 import static dev.lanternfish.bench.faults.Picker.Kind.ORDERED_JOIN;
 import static dev.lanternfish.bench.faults.Violation.Promise.ANSWERS;
@@ -199,10 +200,11 @@ class RulesTest {
 
   @Test
   void tooManyCallsBeyondTheRejectedRows() {
-    Query query = new Query(PROMPT, Shape.PREDICATE, IDS, 1, true, success(FAULTY), rows(3));
+    Query query = new Query(PROMPT, Shape.PREDICATE, IDS, 1, false, success(FAULTY), rows(3));
     traffic(PROMPT.rejectedTag(), 70);
     traffic("t", 71 + LIMITS.slack());
     assertThat(broken(query)).isEmpty();
+    assertThat(broken(query(1, rows(1)))).containsExactly(LIMIT);
     traffic("t", 72 + LIMITS.slack());
     assertThat(broken(query)).containsExactly(LIMIT);
   }
@@ -215,7 +217,18 @@ class RulesTest {
     assertThat(broken(query, new Outage(1, FAULTY - 5))).isEmpty();
     assertThat(broken(query)).containsExactly(LIMIT);
     assertThat(broken(query, new Outage(1, FAULTY - 5.1))).containsExactly(LIMIT);
-    assertThat(broken(query, new Outage(FAULTY + 1.2, 20))).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(FAULTY + 1.1, 20))).containsExactly(LIMIT);
+  }
+
+  @Test
+  void repeatsWithAnOutageOutsideTheStatement() {
+    Query query = query(1, rows(1));
+    Traffic traffic = answered("t", 1 + LIMITS.slack(), 1);
+    traffic.firstArrival = FAULTY - 0.05;
+    traffic.lastArrival = FAULTY + 2;
+    assertThat(broken(query, new Outage(FAULTY + 1, 20))).isEmpty();
+    assertThat(broken(query, new Outage(FAULTY + 1.01, 20))).containsExactly(LIMIT);
+    assertThat(broken(query, new Outage(1, FAULTY - 5.01))).containsExactly(LIMIT);
   }
 
   @Test
@@ -226,7 +239,7 @@ class RulesTest {
     traffic("t", 2);
     assertThat(broken(query, OUTAGE)).isEmpty();
     assertThat(broken(query)).containsExactly(LIMIT);
-    assertThat(broken(query, new Outage(1, FAULTY - 5.1), new Outage(FAULTY + 1.2, 20)))
+    assertThat(broken(query, new Outage(1, FAULTY - 5.1), new Outage(FAULTY + 1.01, 20)))
         .containsExactly(LIMIT);
     answered("t", 1, 1);
     assertThat(broken(query)).containsExactly(LIMIT);
@@ -241,6 +254,10 @@ class RulesTest {
     assertThat(broken(query)).containsExactly(LIMIT);
     answered("t", 2, 1).lastArrival = FAULTY + 3.6;
     assertThat(broken(query)).containsExactly(LIMIT);
+    Traffic late = answered("t", 1, 1, 1);
+    late.firstArrival = FAULTY + 3;
+    late.lastArrival = FAULTY + 3.6;
+    assertThat(broken(query)).isEmpty();
     long[] repeats = LongStream.generate(() -> 1).limit(LIMITS.slack() + 1L).toArray();
     answered("t", 1, repeats).lastArrival = FAULTY + 3.6;
     assertThat(broken(query)).containsExactly(LIMIT);
@@ -283,6 +300,33 @@ class RulesTest {
     Query calm = new Query(PROMPT, Shape.SELECT_LIST, IDS, 1, false, success(CALM), rows(1));
     answered("t", 1, 1).arrivals = 1;
     assertThat(broken(calm, new Outage(FAULTY, CALM - 1))).containsExactly(LIMIT);
+    answered("t", 1, 1).lastArrival = CALM + 4;
+    assertThat(broken(calm)).containsExactly(LIMIT);
+  }
+
+  @Test
+  void anAbandonedRequestOnceTheClusterHasRecovered() {
+    Query calm = new Query(PROMPT, Shape.SELECT_LIST, IDS, 1, false, success(CALM), rows(1));
+    Traffic traffic = traffic("t", 1);
+    traffic.arrivals++;
+    assertThat(broken(unhedged(FAULTY + 1))).isEmpty();
+    assertThat(broken(calm)).containsExactly(LIMIT);
+    traffic.failed++;
+    assertThat(broken(calm)).isEmpty();
+  }
+
+  @Test
+  void tooManyCallsOnlyWhereTheGatewayCanCountThem() {
+    traffic("t", 1000);
+    traffic(Analyst.SHARED, 1000);
+    Prompt poisoned = new Prompt("t", Prompt.Function.COMPLETE, true);
+    for (Prompt prompt : List.of(poisoned, Prompt.plain(Analyst.SHARED))) {
+      List<Row> rows = List.of(new Row(1, prompt.answer(1)));
+      assertThat(broken(new Query(prompt, Shape.SELECT_LIST, IDS, 1, true, success(FAULTY), rows)))
+          .isEmpty();
+    }
+    assertThat(broken(pick(EXISTS, Reply.SUCCESS, 3, 6))).isEmpty();
+    assertThat(broken(pick(ORDERED_JOIN, Reply.SUCCESS, 3, 6))).containsExactly(LIMIT);
   }
 
   @Test
