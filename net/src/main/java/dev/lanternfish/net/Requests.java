@@ -3,6 +3,7 @@ package dev.lanternfish.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Throwables;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -120,7 +122,7 @@ final class Requests implements Rpc.Receiver {
         .thenAccept(result -> send(link, Kind.RESPONSE, id, method, Json.write(result)))
         .exceptionally(
             thrown -> {
-              SqlException error = SqlException.from(thrown);
+              SqlException error = errorOf(thrown);
               if (error.state() == SqlState.INTERNAL_ERROR) {
                 LOG.error("{} from {} failed", method, link.peer(), error);
               }
@@ -128,6 +130,13 @@ final class Requests implements Rpc.Receiver {
               send(link, Kind.FAILURE, id, method, Json.write(failure));
               return null;
             });
+  }
+
+  /** A node stops its threads before it closes its port, so a request can find its thread gone. */
+  private static SqlException errorOf(Throwable thrown) {
+    return Throwables.getRootCause(thrown) instanceof RejectedExecutionException
+        ? new SqlException(SqlState.CANNOT_CONNECT_NOW, "a node is stopping")
+        : SqlException.from(thrown);
   }
 
   private static CompletableFuture<?> unknown(String method) {

@@ -79,6 +79,18 @@ class RpcServerTest {
   }
 
   @Test
+  void aHandlerWhoseThreadHasStoppedIsNoInternalError() {
+    RpcServer server = node("server", "secret", false);
+    Transport stopped = transport();
+    server.handle(GREET, (_, word) -> CompletableFuture.supplyAsync(() -> word, stopped.group()));
+    stopped.close();
+
+    SqlException error = failure(node("asker", "secret", false).call(server.self(), GREET, "x"));
+    assertThat(error.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    assertThat(error).hasMessage("a node is stopping");
+  }
+
+  @Test
   void refusesPlainTextWhereTlsIsDue() {
     RpcServer server = greeter(true);
     assertThat(failure(node("asker", "secret", false).call(server.self(), GREET, "x")))
