@@ -21,7 +21,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Whether calls that wait cost plain SQL anything. Idle and waiting rounds take turns. */
+/**
+ * Whether calls that wait cost plain SQL anything. Each waiting round lies between two idle ones,
+ * so that warming up favours neither.
+ */
 @Command(
     name = "waiting",
     description = "Time plain SQL, idle and while calls wait on a stalled gateway.")
@@ -41,7 +44,7 @@ public final class WaitingBench implements Callable<Integer> {
 
   @Mixin RigOptions options;
 
-  @Option(names = "--calls", description = "Requests to have open at the gateway.")
+  @Option(names = "--calls", description = "Requests to have open. 0 compares idle with idle.")
   int calls = 50_000;
 
   @Option(names = "--rounds")
@@ -57,17 +60,17 @@ public final class WaitingBench implements Callable<Integer> {
         Sql sql = rig.connect()) {
       time(sql, WARM_UP_RUNS, ArrayListMultimap.create());
       rig.gateway.configure(Map.of("stalled", true));
+      timeRound(sql, idle);
       for (int round = 0; round < rounds; round++) {
-        time(sql, RUNS_PER_ROUND, idle);
         List<Sql> callers = startCalling(rig);
         awaitInFlight(rig, open -> open >= calls);
-        Thread.sleep(Duration.ofSeconds(2));
-        time(sql, RUNS_PER_ROUND, waiting);
+        timeRound(sql, waiting);
         System.out.printf("%,d requests were open%n", rig.gateway.stats().inFlight);
         for (Sql caller : callers) {
           caller.connection().abort(Runnable::run);
         }
         awaitInFlight(rig, open -> open == 0);
+        timeRound(sql, idle);
       }
     }
     for (String query : QUERIES) {
@@ -78,6 +81,13 @@ public final class WaitingBench implements Callable<Integer> {
           before, during, 100 * (during / before - 1), query);
     }
     return 0;
+  }
+
+  /** Every round gets the same rest, since queries are quicker after one. */
+  private void timeRound(Sql sql, ListMultimap<String, Double> millis)
+      throws InterruptedException, SQLException {
+    Thread.sleep(Duration.ofSeconds(2));
+    time(sql, RUNS_PER_ROUND, millis);
   }
 
   private void time(Sql sql, int runs, ListMultimap<String, Double> millis) throws SQLException {
