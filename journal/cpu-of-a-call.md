@@ -56,6 +56,9 @@ On a quiet 32-core machine the chosen limits took C2 from 100 s to 57 s, and the
 `bench sql --scale 2 --tickets 5000000`, twice each, TPC-H went from 1.94 times DuckDB to 1.95 and 1.99, and the ticket
 scans from 1.89 and 1.93 to 1.84 and 1.88.
 
+Each JVM also sizes its compiler and collector threads for the whole machine. On 32 cores, `CICompilerCount=3` with
+`ParallelGCThreads=4` took 175, 172 and 176 s, in turn with 184, 171 and 178 s. That is no gain, and it was not taken.
+
 Class data sharing and the AOT cache were not built. Loading and linking classes is 0.7% of the job's samples, and JDK 25's
 cache holds profiles but no code, so C2 would still compile every method.
 
@@ -77,6 +80,26 @@ always found it so. Every wake-up thus arranged more, and the drivers handled a 
 
 Fewer owners gain most, since fewer JVMs compile the gateway client and each sends larger bursts. But one death would then
 idle a third of the quota, so it was not taken. Bursts of 20 ms saved nothing measurable and cost about 1% of the quota.
+
+## Calls that only wait
+
+Beside 67,000 waiting calls a text search was slower, though the calls loop had next to nothing to do. A worker's collection
+log on six cores showed why. The scan fills the young generation every half second, and the waiting calls and their rows, about
+60 MB, are copied each time. Most pauses went from under 12 ms to between 15 and 45 ms.
+
+The obvious cure is to promote them sooner. The search's time in ms, idle and then waiting, as the median of alternating runs:
+
+| `MaxTenuringThreshold` | 6 cores, three runs | 32 cores, four runs |
+|---|---|---|
+| **15, the default** | 134, 166 | 173, 183 |
+| 1 | 145, 183 | 176, 173 |
+| 0 | 156, 182 | |
+
+It helps a little where the target is met anyway. Where it is missed, it narrows the gap only by slowing the idle case, so it
+was not taken. What is left to try is a scan that allocates less: this one makes about 2 GB of garbage a query.
+
+Comparing idle with idle also found the benchmark biased. Waiting rounds always came second, and only they followed a rest, and
+a short query looked 10% to 14% faster in them with no call open. With the rounds treated alike, 5% to 10% of that remains.
 
 ## Where it ended
 

@@ -31,9 +31,11 @@ is bounded, so pieces stay.
 My guess was that the redone rows would be the cost. They hardly show. Most of it is quota: a dead owner's permits are
 out for about 6 s, because its last requests may still arrive. The rest was the window's reaction to a burst of stored
 answers, told in [call-operator.md](call-operator.md). With that fixed, and a faster takeover of the job from a killed
-coordinator, two bad nights on a quiet machine took 1.06 times a calm run (a97a437). Later changes to the
-keeper and the call path left it 1.6 s slower in alternating runs (c693d5b against 866b768). Which of them did that was not
-isolated; steady use is the same, so the time goes at the start or the end.
+coordinator, two bad nights on a quiet machine took 1.06 times a calm run (a97a437).
+
+It then became 1.6 s slower (c693d5b against 866b768), and I suspected the changes to recovery: forwarded answers, greetings to
+avoided owners, borrowed shards. The time to the first call showed otherwise: 3.0 to 3.8 s, where it had been 0.9 to 2.2 s.
+`SUBMIT JOB` checks its statement by making the text of `EXPLAIN`, which had begun to sample the table.
 
 ## A replay under a model predicate
 

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Whether calls that wait cost plain SQL anything. Each waiting round lies between two idle ones,
- * so that warming up favours neither.
+ * and every round starts after the same rest.
  */
 @Command(
     name = "waiting",
@@ -83,7 +83,6 @@ public final class WaitingBench implements Callable<Integer> {
     return 0;
   }
 
-  /** Every round gets the same rest, since queries are quicker after one. */
   private void timeRound(Sql sql, ListMultimap<String, Double> millis)
       throws InterruptedException, SQLException {
     Thread.sleep(Duration.ofSeconds(2));
