@@ -32,6 +32,9 @@ final class Driver {
     @Nullable Page rest;
     @Nullable CompletableFuture<?> lastBlocked;
 
+    /** Whether it was full when the last turn offered it a page. */
+    boolean wasFull;
+
     Link(Operator operator, OperatorContext context, int node) {
       this.operator = operator;
       this.context = context;
@@ -95,11 +98,8 @@ final class Driver {
   Turn run(long deadlineNanos, Runnable wake) {
     try {
       while (!stopped && !links.getLast().operator.isFinished()) {
-        if (!movePages()) {
-          pace();
-          if (mustWait(wake)) {
-            return Turn.BLOCKED;
-          }
+        if (!movePages() && !pace() && mustWait(wake)) {
+          return Turn.BLOCKED;
         }
         if (System.nanoTime() - deadlineNanos >= 0) {
           return Turn.RUNNABLE;
@@ -121,7 +121,9 @@ final class Driver {
     for (int i = first; i + 1 < links.size(); i++) {
       Link link = links.get(i);
       Operator next = links.get(i + 1).operator;
-      if (!link.isFinished() && next.needsInput()) {
+      boolean full = !link.isFinished() && !next.needsInput();
+      links.get(i + 1).wasFull = full;
+      if (!link.isFinished() && !full) {
         Page page = link.output();
         if (page != null && page.getPositionCount() > 0) {
           if (link.node >= 0) {
@@ -143,14 +145,21 @@ final class Driver {
     return moved || last.isFinished();
   }
 
-  /** An operator that is full may already hold all the rows that are lacking. */
-  private void pace() {
+  /**
+   * An operator that is full may already hold all the rows that are lacking. Returns whether one
+   * has got room since the last turn, and so has no wait left that would wake the driver.
+   */
+  private boolean pace() {
+    boolean gotRoom = false;
     long lackingRows = Long.MAX_VALUE;
     for (int i = links.size() - 1; i >= first; i--) {
       Link link = links.get(i);
       lackingRows = link.operator.pace(link.rest == null ? lackingRows : 0);
-      lackingRows = link.operator.needsInput() ? lackingRows : 0;
+      boolean hasRoom = link.operator.needsInput();
+      gotRoom |= hasRoom && link.wasFull && i > first;
+      lackingRows = hasRoom ? lackingRows : 0;
     }
+    return gotRoom;
   }
 
   /** A wait that has ended since the last look earns another turn, so no wake-up is lost. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.SourceOperator;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
@@ -14,6 +16,7 @@ import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,10 @@ class DriverPoolTest {
                             .peek(_ -> taken.incrementAndGet())
                             .mapToObj(_ -> new Page(1))
                             .iterator()));
+    return group(statement, pipeline);
+  }
+
+  private static DriverGroup group(String statement, Pipeline pipeline) {
     return new DriverGroup(
         List.of(pipeline),
         0,
@@ -38,6 +45,70 @@ class DriverPoolTest {
             TestTask.statement(statement, ModelSettings.DEFAULT),
             new MemoryPool(0).account(statement, false),
             Path.of("unused")));
+  }
+
+  @Test
+  void aSinkThatGetsRoomJustBeforeTheDriverSleepsGetsItsPage() throws Exception {
+    AtomicLong rows = new AtomicLong();
+    Operator alwaysWaiting =
+        new SourceOperator() {
+          private final CompletableFuture<Void> never = new CompletableFuture<>();
+
+          @Override
+          public Page getOutput() {
+            return new Page(1);
+          }
+
+          @Override
+          public CompletableFuture<?> blocked() {
+            return never;
+          }
+
+          @Override
+          public boolean isFinished() {
+            return rows.get() == 3;
+          }
+        };
+    Operator fullEveryOtherTime =
+        new Operator() {
+          private boolean hasRoom = true;
+          private boolean ended;
+
+          @Override
+          public boolean needsInput() {
+            boolean had = hasRoom;
+            hasRoom = true;
+            return had;
+          }
+
+          @Override
+          public void addInput(Page page) {
+            rows.addAndGet(page.getPositionCount());
+            hasRoom = false;
+          }
+
+          @Override
+          public void finish() {
+            ended = true;
+          }
+
+          @Override
+          public Page getOutput() {
+            return null;
+          }
+
+          @Override
+          public boolean isFinished() {
+            return ended;
+          }
+        };
+    try (DriverPool pool = new DriverPool(1)) {
+      DriverGroup drivers =
+          group("query", new Pipeline(1).then(_ -> alwaysWaiting).then(_ -> fullEveryOtherTime));
+      drivers.start(pool);
+      drivers.done().get(20, SECONDS);
+      assertThat(rows).hasValue(3);
+    }
   }
 
   @Test
