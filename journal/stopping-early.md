@@ -72,24 +72,32 @@ qualifying row or group. Each query's rows were compared with the same query ove
 
 | query | calls before | after | how |
 |---|---|---|---|
-| `row_number()`, a running total, or `lead` over a model predicate | 10,000 | 52 to 101 | Each function says which row it needs last, so a window puts out rows before its partition ends |
-| `count(*) OVER (PARTITION BY customer)`, ordered by id | 10,000 | 121 | A first run finds the 10 rows, and the second reads only their partitions |
-| `DISTINCT ON (customer)`, or `max` by customer | about 6,700 | 58 to 83 | The gate holds each group's passing rows until the groups before it have left |
+| `row_number()`, a running total, or `lead` over a model predicate | 10,000 | 43 to 89 | Each function says which row it needs last, so a window puts out rows before its partition ends |
+| `count(*) OVER (PARTITION BY customer)`, ordered by id | 10,000 | 125 | A first run finds the 10 rows, and the second reads only their partitions |
+| `DISTINCT ON (customer)`, or `max` by customer | about 6,700 | 55 to 83 | The gate holds each group's passing rows until the groups before it have left |
 | `FETCH FIRST 10 ROWS WITH TIES` | 10,000 | 69 | The gate lets through the ties of its last row |
-| `LEFT JOIN` with a model in `ON`, ordered by both sides | 30,000 | 44 | Join on the rest, and let a window over each left row pad it if no pair passes |
-| a correlated count `>= 2` | 30,000 | 398 | Join first, and aggregate by left row |
+| `LEFT JOIN` with a model in `ON`, ordered by both sides | 30,000 | 47 | Join on the rest, and let a window over each left row pad it if no pair passes |
+| a correlated count `>= 2` | 30,000 | 506 | Join first, and aggregate by left row |
 | a join on an answer, 1 million rows to 5 million (400 MB) | 1,000,000 | 70, in 2.7 s | A spilled join works in rounds. With 1 row in 1,000 matching: 12,921 calls in 12 s |
 
 Having the call operator keep its order inside the gate would have needed no new operator. But then one slow answer holds up
 the feedback of every group. Not built.
 
 The correlated count was first rewritten where the calls are deferred. By then decorrelation had copied the outer rows, with
-their own model predicate, into the subquery: 10,459 calls, and 30,000 for `LATERAL`. Rewriting before decorrelation gave 851 and 384.
+their own model predicate, into the subquery: 10,459 calls, and 30,000 for `LATERAL`. Rewriting before decorrelation gave 949 and 506.
 
 `max(created_at) ... GROUP BY customer ORDER BY 2 DESC LIMIT 10` still costs 6,738 calls. It needs an operator that keeps the first row
 of each key without sorting by the key. Two `EXISTS` under `OR` still cost 24,317.
 
 ## What went wrong
+- The first tests of those shapes used `LIMIT 10` and compared rows. Larger LIMITs and tables found what they could not:
+  - A driver could lose a wake-up, because pacing asked a full sink for room again. `LIMIT 4000` hung in 11 runs of 20. The race was
+    older, but one-row pages made it likely.
+  - A filter above a paced window that seldom passed took over 22 s against 1 s. The window now reads ahead like an aggregate.
+  - Aggregating by row took 15 s against 0.2 s for 2 million tickets with 25,000 notes. It is now done only if the rows are at most ten
+    times the calls at stake.
+  - Two prices stay. With `LIMIT 1000` and 300 ms a call, saving 4 to 10 times the calls takes 1.1 to 2.5 times as long. A spilled join
+    that finds no match among stored answers takes 12.8 s against 0.5 s, for its 28 or so rounds.
 - Sorting a paced aggregate's rows by the `ORDER BY` gave a wrong count for `ORDER BY scale(k)`, since 18 and 18.00 are one group. A
   computed key is now left out if it uses a type whose equal values can differ.
 - Pacing an aggregate made `GROUP BY date_trunc('month', ...) LIMIT 100` take over 40 s, against 7.4 s, and saved no call.

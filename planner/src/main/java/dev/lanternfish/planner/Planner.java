@@ -145,7 +145,7 @@ public final class Planner {
         UnmatchedToAnti::apply,
         RaiseCostlyExists::apply,
         rel -> OrderJoins.apply(rel, estimator),
-        SkipDroppedGroups::apply,
+        rel -> SkipDroppedGroups.apply(rel, estimator),
         SkipUnjoinedGroups::apply,
         // The calls take their places last, so no other rule can move work above them.
         rel -> DeferCalls.apply(rel, readInPart, estimator),

@@ -42,7 +42,13 @@ final class ProbeOperator implements Operator {
   public void addInput(Page page) {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
-      output = prober().probe(right.table(), page, new byte[page.getPositionCount()], true);
+      // Padded rows leave after the others of their page, and paced rows must keep their order.
+      boolean oneByOne = join.isPaced() && spec.putsOutPairs() && spec.keepsUnmatchedLeft();
+      output =
+          oneByOne
+              ? Pages.inRanges(
+                  page.getPositionCount(), 1, (row, _) -> probe(page.getRegion(row, 1)))
+              : probe(page);
     } else if (!join.isPaced()) {
       files().left().add(page);
     } else if (rounds().add(page)) {
@@ -85,6 +91,11 @@ final class ProbeOperator implements Operator {
       return true;
     }
     return false;
+  }
+
+  private Iterator<Page> probe(Page left) {
+    JoinTable table = requireNonNull(join.built().resultNow().table());
+    return prober().probe(table, left, new byte[left.getPositionCount()], true);
   }
 
   private SpilledJoin spilledJoin() {

@@ -9,6 +9,7 @@ import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.PacedOperator;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.RowBuffer;
+import dev.lanternfish.operators.stage.Search;
 import dev.lanternfish.operators.stage.Spilling;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.SortKey;
@@ -36,6 +37,7 @@ public final class Windowing implements Stage {
   private final List<WindowFunction> functions;
   private final Reservation functionMemory;
   private final boolean paced;
+  private final Search search = new Search();
   private long next;
   private long pagesSinceOutput;
 
@@ -71,7 +73,8 @@ public final class Windowing implements Stage {
 
   /** How many more input rows it asks for, if a LIMIT lacks so many. */
   public long inputFor(long lackingRows) {
-    return PacedOperator.inputFor(lackingRows, rows.size() - next, pagesSinceOutput);
+    return PacedOperator.inputFor(
+        search.nextRows(lackingRows, next), rows.size() - next, pagesSinceOutput);
   }
 
   @Override

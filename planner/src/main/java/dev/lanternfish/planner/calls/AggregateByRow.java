@@ -10,6 +10,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import java.util.ArrayList;
@@ -58,7 +59,9 @@ public record AggregateByRow(Estimator estimator) {
     Rel partners = Rels.filter(groups.aggregate().input(), groups.links());
     List<Variable> linking =
         List.copyOf(Sets.intersection(Rels.free(partners), Rels.variables(rows)));
-    if (!AskAboutPairs.repeatFewPartners(estimator.of(rows), linking)) {
+    Estimate size = estimator.of(rows);
+    if (!AskAboutPairs.repeatFewPartners(size, linking)
+        || !AskAboutPairs.isWorthSorting(size.rows(), estimator.largestScan(partners))) {
       return Optional.empty();
     }
     KeyedRows keyed = KeyedRows.of(rows, linking);

@@ -30,6 +30,12 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** Left rows that share their values list the same partners again, up to this many times. */
   private static final double MAX_REPEATS = 10;
 
+  /** Rows that are sorted so that a LIMIT can pace their calls may outnumber those this much. */
+  private static final double MAX_ROWS_FOR_EACH_CALL = 10;
+
+  /** This many are sorted in no time. */
+  private static final double FEW_ROWS = 100_000;
+
   /** Takes the join's left side with what is deferred of it. */
   Deferred apply(Deferred left, Demand demand) {
     List<Term> conjuncts = Logic.conjuncts(join.condition());
@@ -37,7 +43,8 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
         && !Terms.isVolatile(join.condition())
         && demand.mayPace(join.left())
         && demand.takesFewOf(join.left(), estimator)
-        && canList()) {
+        && canList()
+        && pairsAreWorthSorting()) {
       return LeftJoinByRow.apply(join, left, linking());
     }
     if (join.kind().putsOutPairs() || conjuncts.stream().anyMatch(this::nullMatters)) {
@@ -89,11 +96,27 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
 
   /** Whether it is affordable to list the pairs of each left row. */
   boolean canList() {
-    CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(join.condition()));
-    Rel pairs =
-        new Rel.Join(JoinKind.INNER, join.left(), join.right(), Logic.and(conditions.cheap()));
-    return estimator.of(pairs).rows() <= FEW_PAIRS
-        || repeatFewPartners(estimator.of(join.left()), linking());
+    return pairs().rows() <= FEW_PAIRS || repeatFewPartners(estimator.of(join.left()), linking());
+  }
+
+  private boolean pairsAreWorthSorting() {
+    Estimate pairs = pairs();
+    return isWorthSorting(
+        Math.max(pairs.rows(), estimator.of(join.left()).rows()),
+        pairs.distinct(List.copyOf(Terms.variables(conditions().costly()))));
+  }
+
+  static boolean isWorthSorting(double rows, double calls) {
+    return rows <= Math.max(FEW_ROWS, calls * MAX_ROWS_FOR_EACH_CALL);
+  }
+
+  private Estimate pairs() {
+    return estimator.of(
+        new Rel.Join(JoinKind.INNER, join.left(), join.right(), Logic.and(conditions().cheap())));
+  }
+
+  private CostlyConditions conditions() {
+    return CostlyConditions.of(Logic.conjuncts(join.condition()));
   }
 
   static boolean repeatFewPartners(Estimate left, List<Variable> linking) {

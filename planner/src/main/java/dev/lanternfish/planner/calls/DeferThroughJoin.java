@@ -149,6 +149,7 @@ final class DeferThroughJoin {
         demand.limited()
             && (demand.sortedBy().isEmpty()
                 ? Math.min(rows(left), rows(right)) <= FEW_ROWS
+                    && (fewPairs || asksAbout(rows(left) < rows(right) ? right : left))
                 : fewPairs)
             && !limitCanPace(left, right)
             && !limitCanPace(right, left);
@@ -161,13 +162,14 @@ final class DeferThroughJoin {
   /** Whether only one side has answers to be joined on, and a LIMIT will stop their calls. */
   private boolean limitCanPace(Deferred asked, Deferred held) {
     return demand.canPace(asked.rel())
-        && conjuncts.stream()
-            .noneMatch(
-                conjunct ->
-                    Terms.anyPart(
-                        conjunct, part -> part instanceof Term.ModelAnswer && uses(part, held)))
-        && held.predicates().isEmpty()
+        && !asksAbout(held)
         && estimator.of(held.rel()).isWorthHolding(Rels.variables(held.rel()), rows(asked));
+  }
+
+  private boolean asksAbout(Deferred side) {
+    return !side.predicates().isEmpty()
+        || Terms.anyPart(
+            Logic.and(conjuncts), part -> part instanceof Term.ModelAnswer && uses(part, side));
   }
 
   private Optional<Equality> asKey(Term conjunct) {

@@ -151,10 +151,7 @@ public final class PaceCalls {
   }
 
   private Optional<Paced> throughLeft(Rel.Join join, List<Ordering> order, Pace pace) {
-    boolean pads = join.kind() == JoinKind.LEFT || join.kind() == JoinKind.SINGLE;
-    // Padded rows leave after the others of their page.
     if (join.kind() == JoinKind.FULL
-        || (pads && !order.isEmpty())
         || !estimator
             .of(join.right())
             .isWorthHolding(Rels.variables(join.right()), estimator.of(join.left()).rows())) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -13,6 +12,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.algebra.Ties;
+import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
 import java.util.List;
@@ -58,14 +58,14 @@ public final class SkipDroppedGroups {
     keysAbove = above.stream().map(key -> Assignment.of("kept", key)).toList();
   }
 
-  public static Rel apply(Rel rel) {
+  public static Rel apply(Rel rel, Estimator estimator) {
     Rel result = rel;
     for (Rel node : Rels.nodes(rel)) {
       if ((node instanceof Rel.Aggregate || node instanceof Rel.Window)
           && Rels.hasCalls(node)
           && Rels.hasCalls(PruneUnused.apply(node, Rels.defined(node)))) {
         List<Rel> path = pathTo(Rels.defined(node), result);
-        result = new SkipDroppedGroups(path, (Rel.Unary) path.getLast()).rewrite();
+        result = new SkipDroppedGroups(path, (Rel.Unary) path.getLast()).rewrite(estimator);
       }
     }
     return result;
@@ -84,8 +84,11 @@ public final class SkipDroppedGroups {
         .orElse(List.of());
   }
 
-  private Rel rewrite() {
-    Rel kept = keys.isEmpty() ? null : needsNoModel(grouping) ? keptGroups() : firstRowsOfWindow();
+  private Rel rewrite(Estimator estimator) {
+    Rel kept =
+        keys.isEmpty()
+            ? null
+            : needsNoModel(grouping) ? keptGroups() : firstRowsOfWindow(estimator);
     if (kept == null) {
       return path.getFirst();
     }
@@ -149,7 +152,7 @@ public final class SkipDroppedGroups {
    * The rows that a LIMIT takes from a window over a model predicate, in an order that the window
    * cannot stream in. The LIMIT stops this run's calls, and the second run shares them.
    */
-  private @Nullable Rel firstRowsOfWindow() {
+  private @Nullable Rel firstRowsOfWindow(Estimator estimator) {
     Rel rows = grouping;
     int step = path.size() - 2;
     while (step >= 0
@@ -159,7 +162,7 @@ public final class SkipDroppedGroups {
     if (!(grouping instanceof Rel.Window window)
         || step < 0
         || !(path.get(step) instanceof Rel.Limit limit)
-        || limit.count() == Limit.ALL
+        || !PaceCalls.hasManyGroups(estimator.of(window), keys, limit.rowsRead())
         || Rels.order(rows).isEmpty()
         || WindowOrder.of(window, Rels.order(rows)).keptKeys() > 0) {
       return null;

@@ -67,6 +67,15 @@ public final class Estimator {
     return defined.isEmpty() ? estimate : estimate.with(defined);
   }
 
+  /** The rows of the largest table that a relation reads. It may use outer variables. */
+  public double largestScan(Rel rel) {
+    return Rels.nodes(rel).stream()
+        .filter(Rel.Scan.class::isInstance)
+        .mapToDouble(scan -> of(scan).rows())
+        .max()
+        .orElse(0);
+  }
+
   private Estimate compute(Rel rel) {
     return switch (rel) {
       case Rel.Scan scan -> ofScan(scan, Logic.TRUE);

@@ -108,14 +108,8 @@ public record Decorrelate(Estimator estimator) {
     if (!Ties.isRepeatable(keys)) {
       return false;
     }
-    double tableRows =
-        Rels.nodes(join.right()).stream()
-            .filter(Rel.Scan.class::isInstance)
-            .mapToDouble(scan -> estimator.of(scan).rows())
-            .max()
-            .orElse(0);
     return keys instanceof Rel.Filter
         && Rels.free(keys).isEmpty()
-        && estimator.of(keys).rows() * WORTHWHILE_REDUCTION < tableRows;
+        && estimator.of(keys).rows() * WORTHWHILE_REDUCTION < estimator.largestScan(join.right());
   }
 }
