@@ -35,7 +35,8 @@ coordinator, two bad nights on a quiet machine took 1.06 times a calm run (a97a4
 
 It then became 1.6 s slower (c693d5b against 866b768), and I suspected the changes to recovery: forwarded answers, greetings to
 avoided owners, borrowed shards. The time to the first call showed otherwise: 3.0 to 3.8 s, where it had been 0.9 to 2.2 s.
-`SUBMIT JOB` checks its statement by making the text of `EXPLAIN`, which had begun to sample the table.
+`SUBMIT JOB` checked its statement by making the text of `EXPLAIN`, which had begun to sample the table. Now it only plans.
+In alternating runs that took the night from 82.5, 81.3 and 81.1 s to 78.3, 79.4 and 78.3 s.
 
 ## A replay under a model predicate
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -63,28 +64,39 @@ public final class Writes {
     if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
       create(create, (BoundStatement.Rows) bound);
     }
-    explain(bound);
+    plans(bound);
   }
 
-  /** The plan with its estimates. */
+  /** The plan with its estimates, for which it reads samples of the tables. */
   List<String> explain(BoundStatement statement) {
+    List<PlannedQuery> plans = plans(statement);
+    if (!(statement instanceof BoundStatement.Rewrite)) {
+      return plans.getFirst().explain();
+    }
+    List<String> lines = new ArrayList<>(List.of("Find the files that change:"));
+    lines.addAll(plans.getFirst().explain());
+    lines.add("Write them anew (estimated as if all do):");
+    lines.addAll(plans.getLast().explain());
+    return lines;
+  }
+
+  /** The queries that the statement would run, in order. */
+  private List<PlannedQuery> plans(BoundStatement statement) {
     return switch (statement) {
-      case BoundStatement.Rows bound -> explain(bound.query(), null);
+      case BoundStatement.Rows bound -> List.of(plan(bound.query(), null));
       case BoundStatement.Append bound ->
-          explain(bound.query(), table(bound.table()).writeTarget());
+          List.of(plan(bound.query(), table(bound.table()).writeTarget()));
       case BoundStatement.Rewrite bound -> {
         Table table = table(bound.table());
-        List<String> lines = new ArrayList<>(List.of("Find the files that change:"));
-        lines.addAll(explain(bound.changes(), null));
-        lines.add("Write them anew (estimated as if all do):");
-        lines.addAll(explain(bound.contents().apply(table.files()), table.writeTarget()));
-        yield lines;
+        yield List.of(
+            plan(bound.changes(), null),
+            plan(bound.contents().apply(table.files()), table.writeTarget()));
       }
     };
   }
 
-  private List<String> explain(Query query, @Nullable WriteTarget target) {
-    return queries.plan(query, target, Long.MAX_VALUE).explain();
+  private PlannedQuery plan(Query query, @Nullable WriteTarget target) {
+    return queries.plan(query, target, Long.MAX_VALUE);
   }
 
   long append(Table table, Query query, Map<String, Iterator<Page>> inputs) {
