@@ -17,5 +17,9 @@ while another coordinator holds money that it will not spend.
 
 `SessionsTest` runs three statements of one user on two coordinators, and checks the gateway's bill against the limit.
 
+It once found 8% too much. The room on a coordinator was stated net of ended statements, and was restated a moment after one
+ended. In that moment the others could be granted what it had spent. The room is now a ceiling on all that the user has
+spent there, which a statement's end does not change.
+
 Each coordinator writes totals under its own process id, and never increments. A commit whose outcome is unknown can then
 be repeated without counting twice.

@@ -124,8 +124,13 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public void limitUsers(ToDoubleFunction<String> costLeft) {
-    ledgers.limitUsers(costLeft);
+  public void limitUsers(ToDoubleFunction<String> ceilings) {
+    ledgers.limitUsers(ceilings);
+  }
+
+  @Override
+  public double costSoFar(String user) {
+    return ledgers.costSoFar(user);
   }
 
   /** A worker that misses this keeps answers that nothing asks for again, until they expire. */

@@ -22,9 +22,12 @@ public interface ModelCalls {
    * Makes the statements that a user has open on this coordinator share one limit. It binds those
    * that have a budget of their own, so give each the user's remainder as its max_model_cost.
    *
-   * @param costLeft what a user may still spend, not counting those open statements; must not block
+   * @param ceilings how high each user's {@link #costSoFar} may go; must not block
    */
-  void limitUsers(ToDoubleFunction<String> costLeft);
+  void limitUsers(ToDoubleFunction<String> ceilings);
+
+  /** What a user's statements on this coordinator have cost since it started, ended ones too. */
+  double costSoFar(String user);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(Model retired);

@@ -45,6 +45,19 @@ class SpendingTest extends CallsFixture {
   }
 
   @Test
+  void aStatementThatEndsFreesNothingThatItSpent() {
+    coordinator.calls.limitUsers(_ -> 0.001);
+
+    for (String name : List.of("first", "second")) {
+      var statement = statement(budget(ANY, ANY, 0.5));
+      assertRefused(statement.askAll(summarize(), rows(name, 500)), "daily_model_cost");
+      statement.finish();
+    }
+
+    assertThat(gateway.stats().bill).isBetween(0.0008, 0.001);
+  }
+
+  @Test
   void aUsersStatementsShareTheDailyLimit() {
     coordinator.calls.limitUsers(_ -> 0.001);
 

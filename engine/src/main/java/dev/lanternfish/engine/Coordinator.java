@@ -65,7 +65,7 @@ public final class Coordinator implements Backend, AutoCloseable {
       ModelCalls calls) {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
-    var limits = new DailyLimits(catalog, coordinators, usage);
+    var limits = new DailyLimits(catalog, coordinators, usage, calls);
     services =
         new Services(
             cluster,
@@ -79,7 +79,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             new Activities(coordinators, limits),
             usage,
             limits);
-    calls.limitUsers(limits::room);
+    calls.limitUsers(limits::ceiling);
     jobs = new Jobs(services);
     sessions = new Sessions(services, jobs);
   }

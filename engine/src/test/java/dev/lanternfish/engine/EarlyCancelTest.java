@@ -156,7 +156,12 @@ class EarlyCancelTest {
     }
 
     @Override
-    public void limitUsers(ToDoubleFunction<String> costLeft) {}
+    public void limitUsers(ToDoubleFunction<String> ceilings) {}
+
+    @Override
+    public double costSoFar(String user) {
+      return 0;
+    }
 
     @Override
     public void erase(Model retired) {}

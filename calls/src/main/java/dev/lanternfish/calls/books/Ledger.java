@@ -65,6 +65,10 @@ final class Ledger {
     return stats;
   }
 
+  double cost() {
+    return bySite().values().stream().mapToDouble(CallStats::cost).sum();
+  }
+
   void rememberMedians() {
     for (Map<Long, Reports.Site> accounts : sites.values()) {
       String kind = accounts.values().iterator().next().kind();

@@ -22,7 +22,8 @@ public final class Ledgers {
   private final Map<String, Ledger> open = new HashMap<>();
   private final Map<String, Double> rememberedMedians =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Double>build().asMap();
-  private ToDoubleFunction<String> costLeft = _ -> Double.MAX_VALUE;
+  private final Map<String, Double> closedCosts = new HashMap<>();
+  private ToDoubleFunction<String> ceilings = _ -> Double.MAX_VALUE;
 
   public Ledgers(Rpc rpc, Membership membership) {
     this.rpc = rpc;
@@ -30,8 +31,16 @@ public final class Ledgers {
     rpc.handle(Reports.REPORT, (_, reports) -> CompletableFuture.completedFuture(grant(reports)));
   }
 
-  public synchronized void limitUsers(ToDoubleFunction<String> costLeft) {
-    this.costLeft = costLeft;
+  public synchronized void limitUsers(ToDoubleFunction<String> ceilings) {
+    this.ceilings = ceilings;
+  }
+
+  public synchronized double costSoFar(String user) {
+    return closedCosts.getOrDefault(user, 0.0)
+        + open.values().stream()
+            .filter(ledger -> ledger.statement.user().equals(user))
+            .mapToDouble(Ledger::cost)
+            .sum();
   }
 
   public synchronized StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
@@ -58,7 +67,7 @@ public final class Ledgers {
       return new BudgetBook.DailyRoom(Double.MAX_VALUE, Double.MAX_VALUE);
     }
     String user = ledger.statement.user();
-    double afterHeld = costLeft.applyAsDouble(user);
+    double afterHeld = ceilings.applyAsDouble(user) - closedCosts.getOrDefault(user, 0.0);
     double afterSpent = afterHeld;
     for (Ledger other : open.values()) {
       if (other != ledger && other.statement.user().equals(user)) {
@@ -104,6 +113,7 @@ public final class Ledgers {
           .join();
       synchronized (Ledgers.this) {
         open.remove(id, ledger);
+        closedCosts.merge(ledger.statement.user(), ledger.cost(), Double::sum);
         ledger.rememberMedians();
       }
     }

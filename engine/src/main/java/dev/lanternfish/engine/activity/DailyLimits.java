@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.activity;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Sets;
+import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
@@ -29,12 +28,15 @@ public final class DailyLimits {
   private final Catalog catalog;
   private final Coordinators coordinators;
   private final UsageLedger ledger;
-  private final Map<String, Double> rooms = new ConcurrentHashMap<>();
+  private final ModelCalls calls;
+  private final Map<String, Double> ceilings = new ConcurrentHashMap<>();
 
-  public DailyLimits(Catalog catalog, Coordinators coordinators, UsageLedger ledger) {
+  public DailyLimits(
+      Catalog catalog, Coordinators coordinators, UsageLedger ledger, ModelCalls calls) {
     this.catalog = catalog;
     this.coordinators = coordinators;
     this.ledger = ledger;
+    this.calls = calls;
   }
 
   /** Starts to count a statement's calls, and fails if its user has nothing left to spend. */
@@ -44,7 +46,7 @@ public final class DailyLimits {
     if (limit(cached(), user).isPresent()) {
       reserve(user, estimatedCost);
     }
-    if (publishRoom(user) <= 0) {
+    if (publishCeiling(user) <= 0) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "the daily_model_cost of user \"%s\" is spent, or reserved by their other statements"
@@ -59,17 +61,17 @@ public final class DailyLimits {
   }
 
   /**
-   * What a user's running statements on this coordinator may spend together. It takes no lock,
-   * since the calls' books ask while holding theirs.
+   * How high a user's {@link ModelCalls#costSoFar} may go, so a statement that ends frees nothing
+   * that it spent. It takes no lock, since the calls' books ask while holding theirs.
    */
-  public double room(String user) {
-    return rooms.getOrDefault(user, Double.MAX_VALUE);
+  public double ceiling(String user) {
+    return ceilings.getOrDefault(user, Double.MAX_VALUE);
   }
 
   /** Tops up the reservations that run low. Call it several times a second. */
   public void renew() {
-    Set<String> spending = ledger.runningCosts().keySet();
-    for (String user : Sets.union(spending, rooms.keySet()).immutableCopy()) {
+    Set<String> spending = ledger.runningUsers();
+    for (String user : Sets.union(spending, ceilings.keySet()).immutableCopy()) {
       if (limit(cached(), user).isPresent()) {
         UsageEntry entry = ledger.current(cached(), user);
         double reserved = entry.reserved(self());
@@ -80,7 +82,7 @@ public final class DailyLimits {
           reserve(user, 0);
         }
       }
-      publishRoom(user);
+      publishCeiling(user);
     }
   }
 
@@ -91,7 +93,7 @@ public final class DailyLimits {
     if (!ledger.settle(activity)) {
       return;
     }
-    publishRoom(activity.user());
+    publishCeiling(activity.user());
     try {
       if (limit(cached(), activity.user()).isPresent()) {
         reserve(activity.user(), 0);
@@ -105,7 +107,7 @@ public final class DailyLimits {
     Edit edit =
         draft -> {
           UsageEntry entry = ledger.current(draft, user);
-          double available = ledger.runningCosts().containsKey(user) ? available(draft, entry) : 0;
+          double available = ledger.runningUsers().contains(user) ? available(draft, entry) : 0;
           double wanted = Math.max(available / 2, entry.reserved(self()) + more);
           draft.put(
               UsageEntry.KEYSPACE,
@@ -130,20 +132,20 @@ public final class DailyLimits {
   }
 
   /** Returns what is reserved and not yet spent. */
-  private double publishRoom(String user) {
+  private double publishCeiling(String user) {
     synchronized (ledger) {
       if (limit(cached(), user).isEmpty()) {
-        rooms.remove(user);
+        ceilings.remove(user);
         return Double.MAX_VALUE;
       }
+      // Read first, so that what is spent in between lowers the ceiling and never raises it.
+      double spent = calls.costSoFar(user);
       double reserved = ledger.current(cached(), user).reserved(self());
-      Double running = ledger.runningCosts().get(user);
-      rooms.compute(
-          user,
-          (_, _) ->
-              running == null && reserved == 0
-                  ? null
-                  : reserved + requireNonNullElse(running, 0.0));
+      if (reserved == 0 && !ledger.runningUsers().contains(user)) {
+        ceilings.remove(user);
+      } else {
+        ceilings.put(user, spent + reserved);
+      }
       return reserved;
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Adds up spending by day, user and model. Thread-safe. */
 public final class UsageLedger {
@@ -104,12 +105,9 @@ public final class UsageLedger {
     return true;
   }
 
-  /** The users who have statements running here, with what those have cost so far. */
-  synchronized Map<String, Double> runningCosts() {
-    Map<String, Double> costs = new HashMap<>();
-    counted.forEach(
-        (activity, used) -> costs.merge(activity.user(), UsageEntry.cost(used), Double::sum));
-    return costs;
+  /** The users who have statements running here. */
+  synchronized Set<String> runningUsers() {
+    return counted.keySet().stream().map(Activity::user).collect(Collectors.toSet());
   }
 
   /** The user's entry for today, with this process's part brought up to date. */
