@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.catalog.Patience;
+import dev.lanternfish.store.catalog.Sleeper;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +25,21 @@ public final class RacingCheck {
 
   private RacingCheck() {}
 
-  /** Run by each coordinator as it starts. */
+  /** Run by each coordinator as it starts, which may be while the store is still coming up. */
   public static void verify(ObjectStore store) {
+    for (Patience patience = new Patience(Sleeper.SYSTEM); ; patience.pause()) {
+      try {
+        verifyOnce(store);
+        return;
+      } catch (StoreException e) {
+        if (!e.isUnclear() || patience.isSpent()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void verifyOnce(ObjectStore store) {
     String prefix = "checks/" + UUID.randomUUID() + "-";
     try (ExecutorService threads = Executors.newFixedThreadPool(KEYS * RACERS)) {
       IntStream.range(0, KEYS)

@@ -1,11 +1,13 @@
 package dev.lanternfish.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RacingCheckTest {
@@ -36,6 +38,22 @@ class RacingCheckTest {
             return absent;
           }
         });
+  }
+
+  @Test
+  void aStoreThatIsStillComingUpIsTriedAgain() {
+    AtomicInteger puts = new AtomicInteger();
+    RacingCheck.verify(
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            if (puts.incrementAndGet() <= 64) {
+              throw StoreException.unclear("S3 answered 503 SlowDownWrite", null);
+            }
+            return super.putIfAbsent(key, content);
+          }
+        });
+    assertThat(puts).hasValue(96);
   }
 
   private static void assertRefused(ObjectStore store) {
