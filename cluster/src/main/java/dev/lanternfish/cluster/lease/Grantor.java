@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,19 @@ import org.jspecify.annotations.Nullable;
 final class Grantor {
   private static final int ENDS_KEPT = 4096;
 
+  /** After a stall this long, a client's cancel or hang-up may lie unread in its socket. */
+  private static final long STALL = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long no lease is renewed then, so that those are read first. */
+  private static final long CATCHING_UP = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Environment environment;
   private final Map<String, Running> running = new HashMap<>();
   private final Map<String, BooleanSupplier> conditions = new LinkedHashMap<>();
   private final String[] ends = new String[ENDS_KEPT];
   private long endCount;
+  private long awakeAt = Long.MAX_VALUE;
+  private long caughtUpAt;
 
   Grantor(Environment environment) {
     this.environment = environment;
@@ -41,7 +50,18 @@ final class Grantor {
     return statement;
   }
 
+  /** Notes that this node runs, and returns whether it has only just come out of a stall. */
+  boolean tick() {
+    long now = environment.now();
+    if (now - awakeAt >= STALL) {
+      caughtUpAt = now + CATCHING_UP;
+    }
+    awakeAt = now;
+    return now < caughtUpAt;
+  }
+
   void onQuery(Peer holder, StatementsQuery query) {
+    boolean catchingUp = tick();
     List<String> ended = new ArrayList<>();
     List<String> confirmed = new ArrayList<>();
     Map<String, BooleanSupplier> toCheck;
@@ -58,6 +78,9 @@ final class Grantor {
       }
       query.unconfirmed().forEach(id -> (addHolder(id, holder) ? confirmed : ended).add(id));
       toCheck = new LinkedHashMap<>(conditions);
+      if (catchingUp) {
+        running.keySet().forEach(id -> toCheck.put(id, () -> false));
+      }
     }
     // Outside the lock, since a condition may take locks of its own.
     toCheck.values().removeIf(BooleanSupplier::getAsBoolean);

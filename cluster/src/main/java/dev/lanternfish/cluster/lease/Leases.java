@@ -57,6 +57,7 @@ public final class Leases implements StatementLeases {
   }
 
   public void tick() {
+    grantor.tick();
     byCoordinator.values().removeIf(Subscription::isEmpty);
     byCoordinator.values().forEach(Subscription::tick);
   }
