@@ -16,6 +16,7 @@ import dev.lanternfish.gateway.openai.Requests;
 import dev.lanternfish.gateway.openai.Result;
 import dev.lanternfish.net.Transport;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +36,9 @@ final class Dispatcher {
   /** Permits are taken in small bursts, which saves wake-ups and system calls. */
   private static final long SHORTEST_SLEEP = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A write may follow its lease check this late, and still be within 2 s of a cancel. */
+  private static final long LATEST_WRITE = TimeUnit.MILLISECONDS.toNanos(400);
+
   private enum Step {
     SENT,
     SKIP_SITE,
@@ -51,6 +55,8 @@ final class Dispatcher {
   private final Map<String, ModelPath> paths = new HashMap<>();
   private final FairQueue<Site> queue = new FairQueue<>();
   private final Set<Site> sites = new LinkedHashSet<>();
+  private final List<Account> unwritten = new ArrayList<>();
+  private long unwrittenSince;
   private boolean pumpScheduled;
   private boolean ticking;
 
@@ -141,11 +147,19 @@ final class Dispatcher {
         queue.served();
         if (++unflushed >= permits.mostPerWrite()) {
           unflushed = 0;
-          client.write();
+          client.write(this::mayStillWrite);
+          unwritten.clear();
         }
       }
     }
-    client.flush();
+    client.flush(this::mayStillWrite);
+    unwritten.clear();
+  }
+
+  /** False if this process froze after it checked the leases, and one has run out meanwhile. */
+  private boolean mayStillWrite() {
+    return System.nanoTime() - unwrittenSince < LATEST_WRITE
+        || unwritten.stream().allMatch(Account::maySend);
   }
 
   private Step serve(Site site) {
@@ -201,6 +215,8 @@ final class Dispatcher {
     if (request.isProbe()) {
       site.path.probed(attempt.sentAt);
     }
+    unwrittenSince = unwritten.isEmpty() ? attempt.sentAt : unwrittenSince;
+    unwritten.add(account);
     attempt.send(client, target, body);
     return Step.SENT;
   }

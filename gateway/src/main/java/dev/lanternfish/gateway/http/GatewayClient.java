@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public final class GatewayClient implements AutoCloseable {
   /** Those with a free slot, the last used first, so that the surplus goes idle and closes. */
   private final SequencedSet<Connection> available = new LinkedHashSet<>();
 
+  private final Set<Connection> unwritten = new LinkedHashSet<>();
   private final Set<Connection> unflushed = new LinkedHashSet<>();
   private final Set<Connection> unacknowledged = new LinkedHashSet<>();
   private final SequencedSet<Exchange> open = new LinkedHashSet<>();
@@ -98,18 +100,33 @@ public final class GatewayClient implements AutoCloseable {
     if (connection.freeSlots() == 0) {
       available.remove(connection);
     }
-    unflushed.add(connection);
+    unwritten.add(connection);
     return exchange;
   }
 
-  /** Writes what was sent, when more is about to follow. */
-  public void write() {
-    unflushed.forEach(Connection::flush);
+  /**
+   * Writes what was sent, when more is about to follow.
+   *
+   * @param allowed asked just before each write. If it says no, that connection is reset instead,
+   *     and its requests fail.
+   */
+  public void write(BooleanSupplier allowed) {
+    for (Connection connection : unwritten) {
+      if (allowed.getAsBoolean()) {
+        connection.flush();
+        unflushed.add(connection);
+      } else {
+        available.remove(connection);
+        unflushed.remove(connection);
+        connection.close();
+      }
+    }
+    unwritten.clear();
   }
 
   /** Writes what was sent, and starts to watch for its arrival. */
-  public void flush() {
-    write();
+  public void flush(BooleanSupplier allowed) {
+    write(allowed);
     for (Connection connection : unflushed) {
       if (connection.poll()) {
         unacknowledged.add(connection);

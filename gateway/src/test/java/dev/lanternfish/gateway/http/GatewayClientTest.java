@@ -39,6 +39,7 @@ class GatewayClientTest {
   private final Queue<Call> waiting = new ArrayDeque<>();
   private GatewayClient client;
   private Target target;
+  private volatile boolean mayWrite = true;
 
   @AfterEach
   void stop() {
@@ -84,6 +85,20 @@ class GatewayClientTest {
 
     assertThat(call.ending()).startsWith("failed: ");
     await().until(() -> call.arrivals.get() == 1);
+    assertThat(model.client().stats().arrivals).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void aRequestThatMayNoLongerBeWrittenNeverArrives(Gateway.Http http) {
+    connect(model.url(), http, Duration.ofSeconds(60));
+    mayWrite = false;
+    Call late = call("late");
+    assertThat(late.ending()).startsWith("failed: ");
+    await().until(() -> late.arrivals.get() == 1);
+
+    mayWrite = true;
+    assertThat(call("next").ending()).contains(Answers.to("next").text());
     assertThat(model.client().stats().arrivals).isEqualTo(1);
   }
 
@@ -215,7 +230,7 @@ class GatewayClientTest {
       call.sends.incrementAndGet();
       call.exchange = client.send(target, body.getBytes(UTF_8), call);
     }
-    client.flush();
+    client.flush(() -> mayWrite);
   }
 
   private final class Call implements Exchange.Listener {
