@@ -146,3 +146,16 @@ We expected the second change to excuse far fewer, and it did not. Faults come 2
 they cover most of a full run: 172 of its 360 excuses come from those 5 s alone. Only longer gaps between faults would change that
 safely. The excuse is seldom used, though: 3 of the 407 statements had any repeat, and all kept within n + W x B with their repeats
 included.
+
+## Three defects that clean runs had missed
+
+At 2ef1a84 two runs of four failed, although the code at fault had not changed since runs that passed.
+
+| what happened | cause | change |
+|---|---|---|
+| A request arrived 4.79 s after its client hung up, as all nodes woke from a pause | Probably a worker that froze between its lease check and its write, with up to 8 requests gathered. Freezing all nodes and waking only the workers let 1 to 7 out in 3 trials of 12 | A write that comes over 400 ms after the check asks again, and resets the connection if a lease has run out |
+| Found while looking for that: a coordinator frozen for 3 s let out 83 and 85 requests in 2 trials of 14 | On waking it answered queued renewals before it read the closed socket | After a stall of 1 s it renews nothing for 500 ms |
+| Two coordinators of three exited after a power loss on all machines | MinIO reported healthy, but answered some writes with 503 for 10 s more, and the racing check took that as final | The check tries again for 60 s |
+
+Resetting on the delay alone would have been simpler. But a cold JVM can take 400 ms over its first request, and a reset
+costs every open request of an HTTP/2 connection. A freeze between the second check and the system call remains.
