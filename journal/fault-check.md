@@ -159,3 +159,5 @@ At 2ef1a84 two runs of four failed, although the code at fault had not changed s
 
 Resetting on the delay alone would have been simpler. But a cold JVM can take 400 ms over its first request, and a reset
 costs every open request of an HTTP/2 connection. A freeze between the second check and the system call remains.
+
+Afterwards the same four seeds passed. The frozen coordinator let nothing out in 40 trials, and the frozen workers one request in 40.
