@@ -39,7 +39,7 @@ final class SameRowsFirst implements Operator {
   SameRowsFirst(FirstInput first, List<SqlType> types, Reservation memory) {
     this.first = first;
     this.memory = memory;
-    codec = new RowCodec(types, IntStream.range(0, types.size()).boxed().toList());
+    codec = RowCodec.ofAllColumns(types);
     FirstInput.Start start = first.start();
     attempt = start.attempt();
     output = new ArrayDeque<>(start.pages());

@@ -8,11 +8,9 @@ import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.plan.GroupGate;
-import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,17 +44,12 @@ final class GateOperator implements Operator {
   GateOperator(GroupGate node, OpenGroups groups, OperatorContext context) {
     List<SqlType> types = node.input().types();
     this.groups = groups;
-    order = orderBy(types, node.keys());
-    ties = node.ties().isEmpty() ? null : orderBy(types, node.ties());
+    order = RowOrder.ofKeys(types, node.keys());
+    ties = node.ties().isEmpty() ? null : RowOrder.ofKeys(types, node.ties());
     keys = new RowCodec(types, node.keys());
-    rows = new RowCodec(types, IntStream.range(0, types.size()).boxed().toList());
+    rows = RowCodec.ofAllColumns(types);
     memory = context.memory();
     maxBytes = (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE);
-  }
-
-  private static RowOrder orderBy(List<SqlType> types, List<Integer> columns) {
-    return new RowOrder(
-        types, columns.stream().map(key -> new SortKey(key, false, false)).toList());
   }
 
   @Override

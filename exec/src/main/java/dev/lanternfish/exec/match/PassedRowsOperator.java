@@ -4,7 +4,6 @@ import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.FirstRows;
 import io.trino.spi.Page;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells each group how its rows' tests came out, and puts out those that pass, group by group. */
@@ -13,7 +12,7 @@ final class PassedRowsOperator extends GateSteering {
 
   PassedRowsOperator(FirstRows node, OpenGroups groups) {
     super(groups);
-    rows = new RowCodec(node.types(), IntStream.range(0, node.types().size()).boxed().toList());
+    rows = RowCodec.ofAllColumns(node.types());
   }
 
   @Override

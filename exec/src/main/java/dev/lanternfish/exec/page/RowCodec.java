@@ -17,6 +17,7 @@ import io.trino.spi.block.ValueBlock;
 import io.trino.spi.block.VariableWidthBlock;
 import io.trino.spi.block.VariableWidthBlockBuilder;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Some columns of one row as an array of its own, which keeps no page alive. Not thread-safe. */
 public final class RowCodec {
@@ -30,6 +31,10 @@ public final class RowCodec {
   public RowCodec(List<SqlType> pageTypes, List<Integer> columns) {
     this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     this.types = columns.stream().map(pageTypes::get).toList();
+  }
+
+  public static RowCodec ofAllColumns(List<SqlType> types) {
+    return new RowCodec(types, IntStream.range(0, types.size()).boxed().toList());
   }
 
   public byte[] encode(Page page, int position) {

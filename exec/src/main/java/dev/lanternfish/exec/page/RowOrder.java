@@ -22,6 +22,12 @@ public final class RowOrder {
             .toArray(BlockOrder[]::new);
   }
 
+  /** An order for telling whether rows are equal in these columns. */
+  public static RowOrder ofKeys(List<SqlType> types, List<Integer> columns) {
+    return new RowOrder(
+        types, columns.stream().map(key -> new SortKey(key, false, false)).toList());
+  }
+
   public int compare(Page left, int leftRow, Page right, int rightRow) {
     for (int i = 0; i < columns.length; i++) {
       int order =

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.page.RowOrder;
-import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,8 +26,7 @@ public final class Runs implements Stage {
   private long allRows;
 
   public Runs(List<SqlType> types, List<Integer> keys, Supplier<Stage> stages) {
-    this.keys =
-        new RowOrder(types, keys.stream().map(key -> new SortKey(key, false, false)).toList());
+    this.keys = RowOrder.ofKeys(types, keys);
     this.stages = stages;
   }
 

@@ -116,7 +116,7 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
   }
 
   private CostlyConditions conditions() {
-    return CostlyConditions.of(Logic.conjuncts(join.condition()));
+    return CostlyConditions.of(join.condition());
   }
 
   static boolean repeatFewPartners(Estimate left, List<Variable> linking) {

@@ -47,7 +47,7 @@ record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
 
   /** Tests the cheap parts of a condition here, and defers the rest. */
   Deferred where(Term condition) {
-    CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(condition));
+    CostlyConditions conditions = CostlyConditions.of(condition);
     return over(Rels.filter(rel, conditions.cheap())).plus(Map.of(), conditions.costly());
   }
 

@@ -25,7 +25,7 @@ final class LeftJoinByRow {
 
   /** A left row's own model predicates are asked first, since they take one call. */
   static Deferred apply(Rel.Join join, Deferred left, List<Variable> linking) {
-    CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(join.condition()));
+    CostlyConditions conditions = CostlyConditions.of(join.condition());
     Map<Variable, Variable> renamed = new HashMap<>();
     Assignment present = Assignment.of("present", Logic.TRUE);
     Rel right = new Rel.Compute(Rels.copy(join.right(), renamed), List.of(present));

@@ -5,7 +5,6 @@ import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
@@ -68,7 +67,7 @@ public final class LiftCalls {
                 sites.computeIfAbsent(
                     call, _ -> new CallSite(sites.size(), call.function(), call.model())));
     if (steady instanceof Rel.Filter filter) {
-      CostlyConditions conditions = CostlyConditions.of(Logic.conjuncts(filter.condition()));
+      CostlyConditions conditions = CostlyConditions.of(filter.condition());
       List<Term> cheap = new ArrayList<>(conditions.cheap());
       conditions.costly().forEach(predicate -> cheap.addAll(chain.keep(predicate)));
       return new Lifted(chain.over(Rels.filter(rows, cheap)), chain.answers());

@@ -62,7 +62,7 @@ record SearchTogether(Function<Rel, Deferred> defer, Estimator estimator) {
   }
 
   private static CostlyConditions conditions(Rel.Join join) {
-    return CostlyConditions.of(Logic.conjuncts(join.condition()));
+    return CostlyConditions.of(join.condition());
   }
 
   /** The join directly over these rows, with all its calls in its condition. */
