@@ -9,27 +9,27 @@
 
   <!-- A module depends only on modules listed before it. -->
   <modules>
-    <module>core</module>
-    <module>expr</module>
-    <module>plan</module>
-    <module>sql</module>
-    <module>planner</module>
-    <module>exec</module>
-    <module>operators</module>
-    <module>store</module>
-    <module>tables</module>
-    <module>net</module>
-    <module>fake-model</module>
-    <module>cluster</module>
-    <module>gateway</module>
-    <module>calls</module>
-    <module>scheduler</module>
-    <module>pgwire</module>
-    <module>engine</module>
-    <module>server</module>
-    <module>cli</module>
-    <module>bench</module>
-    <module>acceptance</module>
+    <module>foundation/core</module>
+    <module>query/expr</module>
+    <module>query/plan</module>
+    <module>query/sql</module>
+    <module>query/planner</module>
+    <module>query/exec</module>
+    <module>query/operators</module>
+    <module>storage/store</module>
+    <module>storage/tables</module>
+    <module>foundation/net</module>
+    <module>models/fake-model</module>
+    <module>distribution/cluster</module>
+    <module>models/gateway</module>
+    <module>models/calls</module>
+    <module>distribution/scheduler</module>
+    <module>service/pgwire</module>
+    <module>service/engine</module>
+    <module>service/server</module>
+    <module>service/cli</module>
+    <module>testing/bench</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>
