@@ -62,6 +62,9 @@ public final class Values {
   }
 
   public static Block block(SqlType type, List<?> values) {
+    if (!values.isEmpty() && values.stream().allMatch(Floats.class::isInstance)) {
+      return Floats.block(values);
+    }
     BlockBuilder out = type.blockType().createBlockBuilder(null, values.size());
     values.forEach(value -> write(type, out, value));
     return out.build();
