@@ -58,6 +58,12 @@ public interface Permits {
      */
     void delivered();
 
+    /**
+     * The gateway answered, and counted so many tokens against tokens_per_minute. They replace the
+     * permit's own, whether more or fewer. Implies {@link #finished}, after which it does nothing.
+     */
+    void settle(long tokens);
+
     /** The gateway answered with a rate-limit 429. Implies {@link #finished}. */
     void refused();
 

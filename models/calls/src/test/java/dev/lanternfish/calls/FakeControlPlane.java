@@ -108,6 +108,11 @@ public final class FakeControlPlane implements StatementLeases, Permits {
       public void delivered() {}
 
       @Override
+      public void settle(long tokens) {
+        finished();
+      }
+
+      @Override
       public void refused() {
         finished();
       }

@@ -66,7 +66,7 @@ final class Holding {
     }
     traffic.heard(reported, askedAt);
     forgetOldArrivals(now);
-    lastMinute.addLast(new Arrivals(now, reported.arrived()));
+    lastMinute.addLast(new Arrivals(now, reported.settled()));
   }
 
   /** Records a lease, and returns how far the holder's totals may go under it. */

@@ -44,6 +44,7 @@ public final class LeasedPermits implements Permits {
   private final Meter[] meters = Limit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
   private final Pacer requestPace = new Pacer();
   private final Pacer tokenPace = new Pacer();
+  private final TokenForecast forecast = new TokenForecast();
   private final Deliveries deliveries = new Deliveries();
   private Allowance allowance = Allowance.NONE;
   private long ledger;
@@ -75,7 +76,7 @@ public final class LeasedPermits implements Permits {
     var usage =
         new Usage(
             Amounts.of(limit -> meter(limit).spent()),
-            Amounts.of(limit -> meter(limit).arrived()),
+            Amounts.of(limit -> meter(limit).settled()),
             Amounts.of(limit -> meter(limit).cooled(now)),
             refused,
             waitingTokens);
@@ -88,7 +89,7 @@ public final class LeasedPermits implements Permits {
   }
 
   public synchronized long chargedTokens() {
-    return meter(Limit.TOKENS_PER_MINUTE).spent();
+    return meter(Limit.TOKENS_PER_MINUTE).settled();
   }
 
   public synchronized long openRequests() {
@@ -118,10 +119,11 @@ public final class LeasedPermits implements Permits {
       meter(limit).spend(limit.weight(tokens));
     }
     requestPace.spend(1, CATCH_UP, now);
-    tokenPace.spend(tokens, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
+    long likely = forecast.opened(tokens);
+    tokenPace.spend(likely, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
-    return new Taken(tokens, ledger, leaseEnd);
+    return new Taken(tokens, likely, ledger, leaseEnd);
   }
 
   @Override
@@ -164,7 +166,8 @@ public final class LeasedPermits implements Permits {
   }
 
   private long room(Limit limit, long now) {
-    return allowance.granted().get(limit) - meter(limit).inUse(now);
+    long margin = limit == Limit.TOKENS_PER_MINUTE ? forecast.margin() : 0;
+    return allowance.granted().get(limit) - meter(limit).inUse(now) - margin;
   }
 
   private Meter meter(Limit limit) {
@@ -173,13 +176,15 @@ public final class LeasedPermits implements Permits {
 
   private final class Taken implements Permit {
     private final long tokens;
+    private final long paced;
     private final long underLedger;
     private final long validUntil;
-    private boolean delivered;
+    private Meter.@Nullable Cooling coolingTokens;
     private boolean finished;
 
-    Taken(long tokens, long underLedger, long validUntil) {
+    Taken(long tokens, long paced, long underLedger, long validUntil) {
       this.tokens = tokens;
+      this.paced = paced;
       this.underLedger = underLedger;
       this.validUntil = validUntil;
     }
@@ -192,18 +197,19 @@ public final class LeasedPermits implements Permits {
     @Override
     public void delivered() {
       synchronized (LeasedPermits.this) {
-        if (delivered) {
-          return;
-        }
-        delivered = true;
-        long now = clock.getAsLong();
-        deliveries.arrived(underLedger, now);
-        for (Limit limit : Limit.ALL) {
-          if (limit != Limit.IN_FLIGHT) {
-            meter(limit).startCooling(limit.weight(tokens), now);
-          }
-        }
+        startCooling(clock.getAsLong());
       }
+    }
+
+    private Meter.Cooling startCooling(long now) {
+      if (coolingTokens == null) {
+        deliveries.arrived(underLedger, now);
+        for (Limit limit : Limit.ON_REQUESTS) {
+          meter(limit).settle(meter(limit).startCooling(1, now), 1, 1, now);
+        }
+        coolingTokens = meter(Limit.TOKENS_PER_MINUTE).startCooling(tokens, now);
+      }
+      return coolingTokens;
     }
 
     @Override
@@ -222,11 +228,19 @@ public final class LeasedPermits implements Permits {
 
     @Override
     public void finished() {
+      settle(tokens);
+    }
+
+    @Override
+    public void settle(long counted) {
       synchronized (LeasedPermits.this) {
         if (!finished) {
           finished = true;
-          delivered();
-          meter(Limit.IN_FLIGHT).startCooling(1, 0);
+          long now = clock.getAsLong();
+          meter(Limit.TOKENS_PER_MINUTE).settle(startCooling(now), tokens, counted, now);
+          forecast.closed(tokens, counted);
+          tokenPace.correct(counted - paced);
+          meter(Limit.IN_FLIGHT).release(1);
           if (awaitingSlot instanceof Runnable task) {
             awaitingSlot = null;
             task.run();

@@ -9,9 +9,10 @@ final class Meter {
   /** Times are rounded up to this part of the window, which bounds the queue. */
   private static final int STEPS = 2000;
 
-  private static final class Cooling {
-    final long until;
-    long amount;
+  /** Permits that come back together. */
+  static final class Cooling {
+    private final long until;
+    private long amount;
 
     Cooling(long until) {
       this.until = until;
@@ -22,7 +23,7 @@ final class Meter {
   private final long step;
   private final Deque<Cooling> cooling = new ArrayDeque<>();
   private long spent;
-  private long arrived;
+  private long settled;
   private long cooled;
 
   Meter(Limit limit) {
@@ -34,18 +35,30 @@ final class Meter {
     spent += amount;
   }
 
-  void startCooling(long amount, long now) {
-    arrived += amount;
-    if (coolingNanos == 0) {
-      cooled += amount;
-      return;
-    }
+  /** Takes back permits that need no cooling. */
+  void release(long amount) {
+    cooled += amount;
+  }
+
+  Cooling startCooling(long amount, long now) {
     Cooling last = cooling.peekLast();
     if (last == null || last.until < now + coolingNanos) {
       last = new Cooling(now + coolingNanos + step);
       cooling.addLast(last);
     }
     last.amount += amount;
+    return last;
+  }
+
+  /**
+   * Gives permits that have begun to cool their final amount. Once they are back, their window has
+   * passed, and the amount stays as it was.
+   */
+  void settle(Cooling part, long taken, long counted, long now) {
+    long change = part.until > now ? counted - taken : 0;
+    part.amount += change;
+    spent += change;
+    settled += taken + change;
   }
 
   long inUse(long now) {
@@ -61,8 +74,8 @@ final class Meter {
     return spent;
   }
 
-  long arrived() {
-    return arrived;
+  long settled() {
+    return settled;
   }
 
   long cooled(long now) {

@@ -34,6 +34,11 @@ final class Pacer {
     readyAt = Math.max(readyAt, now - credit) + cost;
   }
 
+  /** Charges for more units than were spent, or for fewer. */
+  void correct(long units) {
+    readyAt += (long) (units * nanosPerUnit);
+  }
+
   /** Lets the next turns pass unused, for a second at most. */
   void skip(int turns, long now) {
     readyAt = Math.max(readyAt, now + Math.min(SECOND, (long) (turns * nanosPerUnit)));

@@ -17,6 +17,9 @@ public enum Limit {
 
   public static final List<Limit> ALL = List.of(values());
 
+  /** The limits on requests in a window. */
+  public static final List<Limit> ON_REQUESTS = List.of(REQUESTS_PER_SECOND, REQUESTS_PER_MINUTE);
+
   /** Stands for no limit: more than any use, yet safe to multiply by the number of shards. */
   public static final long UNLIMITED = 1L << 52;
 
@@ -81,7 +84,7 @@ public enum Limit {
   /** The most requests in one write. */
   public static int mostPerWrite(Quota quota) {
     long most = LARGEST_WRITE;
-    for (Limit limit : List.of(REQUESTS_PER_SECOND, REQUESTS_PER_MINUTE)) {
+    for (Limit limit : ON_REQUESTS) {
       if (limit.dealt(quota) < UNLIMITED) {
         most = Math.min(most, limit.slack(limit.configured.applyAsLong(quota)));
       }

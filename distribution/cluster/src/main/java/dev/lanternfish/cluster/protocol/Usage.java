@@ -3,14 +3,14 @@ package dev.lanternfish.cluster.protocol;
 /**
  * An owner's running totals for one gateway, since its process started.
  *
- * @param spent permits taken
- * @param arrived those of them that have begun to cool
+ * @param spent permits taken. Tokens can fall, when a gateway counts fewer than were taken
+ * @param settled those of them that have begun to cool, and whose amount is final
  * @param cooled those of them that can be used again
  * @param refused requests that met a rate-limit 429
  * @param waitingTokens the heaviest request that was turned down since the last report
  */
 public record Usage(
-    Amounts spent, Amounts arrived, Amounts cooled, long refused, long waitingTokens) {
+    Amounts spent, Amounts settled, Amounts cooled, long refused, long waitingTokens) {
   public static final Usage NONE = new Usage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0);
 
   public long inUse(Limit limit) {

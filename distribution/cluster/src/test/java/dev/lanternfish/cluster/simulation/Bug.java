@@ -15,6 +15,10 @@ enum Bug {
   STATEMENT_LEASE_FROM_RECEIPT,
   /** An owner does not report the permits that are still cooling. */
   COOLING_NOT_REPORTED,
+  /** A permit is not charged for tokens beyond its estimate. */
+  SETTLES_ONLY_DOWN,
+  /** A permit gives back tokens that the gateway did count. */
+  SETTLES_TOO_LOW,
   /** ALTER GATEWAY returns at its commit. */
   ALTER_RETURNS_EARLY,
   /** The store lets a second writer win the same number. */

@@ -35,6 +35,7 @@ class FaultScheduleTest {
     "ENDLESS_QUOTA_LEASE, over the quota",
     "QUOTA_LEASE_FROM_RECEIPT, over the quota",
     "COOLING_NOT_REPORTED, is used after the faults",
+    "SETTLES_TOO_LOW, tokens a minute",
     "ALTER_RETURNS_EARLY, over the quota",
     "STATEMENT_LEASE_FROM_RECEIPT, after its statement ended",
     "TWO_WINNERS, an acknowledged commit is missing",

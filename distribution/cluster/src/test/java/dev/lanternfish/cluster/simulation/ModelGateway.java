@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** The gateway: it records what arrives, and refuses what is over a limit of its own. */
 final class ModelGateway {
@@ -23,6 +24,8 @@ final class ModelGateway {
   private long perSecond = Long.MAX_VALUE;
   private boolean refusalsCount;
   private double randomRefusals;
+  private LongUnaryOperator counting = LongUnaryOperator.identity();
+  private long meanLatency = 300 * MILLISECOND;
 
   ModelGateway(Timeline time) {
     this.time = time;
@@ -37,7 +40,17 @@ final class ModelGateway {
     randomRefusals = share;
   }
 
-  Arrival arrive(long tokens, boolean late) {
+  /** Sets how many tokens it counts for a request, given the sender's estimate. */
+  void count(LongUnaryOperator counting) {
+    this.counting = counting;
+  }
+
+  void answerAfter(long meanLatency) {
+    this.meanLatency = meanLatency;
+  }
+
+  Arrival arrive(long estimate, boolean late) {
+    long tokens = counting.applyAsLong(estimate);
     long now = time.now();
     while (!lastSecond.isEmpty() && lastSecond.getFirst() <= now - SECOND) {
       lastSecond.removeFirst();
@@ -47,7 +60,7 @@ final class ModelGateway {
       lastSecond.addLast(now);
     }
     boolean refused = overLimit || time.chance(randomRefusals);
-    long latency = refused ? 0 : time.between(100 * MILLISECOND, 500 * MILLISECOND);
+    long latency = refused ? 0 : time.between(meanLatency / 3, meanLatency * 5 / 3);
     arrivals.add(new Arrival(now, now + latency, tokens, refused, late));
     return arrivals.getLast();
   }

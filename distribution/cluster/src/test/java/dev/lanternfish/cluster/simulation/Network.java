@@ -136,8 +136,8 @@ final class Network {
     Map<String, Usage> usage = new TreeMap<>(beat.usage());
     usage.replaceAll(
         (_, real) -> {
-          Amounts arrived = real.arrived();
-          return new Usage(real.spent(), arrived, arrived, real.refused(), real.waitingTokens());
+          Amounts spent = real.spent();
+          return new Usage(spent, spent, spent, real.refused(), real.waitingTokens());
         });
     return new Heartbeat(
         beat.askedAt(),

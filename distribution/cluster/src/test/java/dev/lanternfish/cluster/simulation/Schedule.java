@@ -51,6 +51,9 @@ final class Schedule {
         };
     var dealer = new Dealer(binding == Binding.REQUESTS_PER_MINUTE ? 2 : 15);
     this.world = new World(seed, bug, dealer, drawQuota());
+    if (seed % 32 == 31) {
+      world.gateway.count(estimate -> world.time.between(estimate / 2, estimate));
+    }
   }
 
   /** Quickest on a virtual thread, from which handing over to a fiber costs least. */

@@ -94,8 +94,16 @@ final class Sender {
           node.after(back, permit::delivered);
           node.after(
               back + arrival.answeredAt() - arrival.at(),
-              arrival.refused() ? permit::refused : permit::finished);
+              arrival.refused() ? permit::refused : () -> permit.settle(reported(tokens, arrival)));
         });
+  }
+
+  private long reported(long estimate, Arrival arrival) {
+    return switch (world.bug) {
+      case SETTLES_ONLY_DOWN -> Math.min(estimate, arrival.tokens());
+      case SETTLES_TOO_LOW -> arrival.tokens() * 9 / 10;
+      default -> arrival.tokens();
+    };
   }
 
   private long packetDelay() {
