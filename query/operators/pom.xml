@@ -16,10 +16,5 @@
       <artifactId>lanternfish-exec</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil</artifactId>
-      <version>8.5.19</version>
-    </dependency>
   </dependencies>
 </project>

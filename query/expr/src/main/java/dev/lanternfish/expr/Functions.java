@@ -6,12 +6,12 @@ import com.google.common.collect.Iterators;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.aggregate.AggregateFunction;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Overload;
 import dev.lanternfish.expr.function.Resolved;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.SetFunction;
-import dev.lanternfish.expr.library.AggregateSignatures;
 import dev.lanternfish.expr.library.Builtins;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
@@ -82,9 +82,20 @@ public final class Functions {
    * once.
    */
   public static @Nullable SqlType aggregateStateType(String name, List<SqlType> argumentTypes) {
-    return kindOf(name).equals(Optional.of(FunctionKind.AGGREGATE))
-        ? AggregateSignatures.stateType(resolve(name, argumentTypes))
-        : null;
+    return switch (aggregate(name, argumentTypes).partial()) {
+      case RESULT -> resolve(name, argumentTypes).result();
+      case BYTES -> SqlType.BYTEA;
+      case NONE -> null;
+    };
+  }
+
+  public static AggregateFunction aggregate(String name, List<SqlType> argumentTypes) {
+    List<SqlType> declared = new ArrayList<>(argumentTypes);
+    if (kindOf(name).equals(Optional.of(FunctionKind.ORDERED_SET))) {
+      // A plan has the sorted value first, and a declaration has it last.
+      Collections.rotate(declared, -1);
+    }
+    return Builtins.LIBRARY.resolve(name, declared).as(AggregateFunction.class);
   }
 
   /** A call of a scalar function or operator, with the casts that its arguments need. */

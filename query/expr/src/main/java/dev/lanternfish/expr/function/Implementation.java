@@ -1,4 +1,4 @@
 package dev.lanternfish.expr.function;
 
 /** The code of a function. */
-public sealed interface Implementation permits Kernel, SetFunction {}
+public interface Implementation {}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A scalar function over a batch. A strict function's kernel is never given a NULL. */
 @FunctionalInterface
-public non-sealed interface Kernel extends Implementation {
+public interface Kernel extends Implementation {
   Vector apply(Batch batch);
 
   static Kernel byRow(RowFunction function) {

@@ -20,10 +20,14 @@ public final class Library {
     return put(new Overload(declaration, FunctionKind.SCALAR, kernel));
   }
 
-  /** Declares an aggregate or window function, which an operator computes. */
-  public void declare(FunctionKind kind, String... declarations) {
+  public void addAggregate(FunctionKind kind, String declaration, Implementation aggregate) {
+    put(new Overload(declaration, kind, aggregate).seesNulls());
+  }
+
+  /** Declares window functions, which an operator computes. */
+  public void declareWindow(String... declarations) {
     for (String declaration : declarations) {
-      put(new Overload(declaration, kind, null).seesNulls());
+      put(new Overload(declaration, FunctionKind.WINDOW, null).seesNulls());
     }
   }
 

@@ -4,7 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.Signature;
 import org.jspecify.annotations.Nullable;
 
-/** A chosen overload. An aggregate or window function has no implementation here. */
+/** A chosen overload. A window function has no implementation here. */
 public record Resolved(Signature signature, @Nullable Implementation implementation) {
   public <T extends Implementation> T as(Class<T> kind) {
     if (!kind.isInstance(implementation)) {

@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 
 /** A set-returning function. */
 @FunctionalInterface
-public non-sealed interface SetFunction extends Implementation {
+public interface SetFunction extends Implementation {
   /** Its rows, lazily: the values themselves if it has one column, and else a list for each row. */
   Stream<?> apply(Row arguments);
 }

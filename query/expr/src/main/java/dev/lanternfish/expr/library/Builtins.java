@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.expr.aggregate.Aggregates;
 import dev.lanternfish.expr.function.Library;
 
 /** Every built-in function. */
@@ -32,7 +33,19 @@ public final class Builtins {
     Iteration.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);
-    AggregateSignatures.declare(LIBRARY);
+    Aggregates.declare(LIBRARY);
+    LIBRARY.declareWindow(
+        "row_number() int8",
+        "rank() int8",
+        "dense_rank() int8",
+        "percent_rank() float8",
+        "cume_dist() float8",
+        "ntile(int4) int4",
+        "lag(T, int4?, T?) T",
+        "lead(T, int4?, T?) T",
+        "first_value(T) T",
+        "last_value(T) T",
+        "nth_value(T, int4) T");
     Unsupported.declare(LIBRARY);
   }
 

@@ -60,4 +60,11 @@ public final class Errors {
       return false;
     }
   }
+
+  public static void checkDimensions(int left, int right) {
+    if (left != right) {
+      throw new SqlException(
+          SqlState.DATA_EXCEPTION, "vectors have different dimensions: " + left + " and " + right);
+    }
+  }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.vector;
 
 import dev.lanternfish.core.type.SqlType;
+import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.DictionaryBlock;
@@ -61,5 +62,13 @@ public final class Blocks {
 
   public static Block nulls(SqlType type, int size) {
     return new ConstantVector(type, null, size).toBlock();
+  }
+
+  /** The elements of one array. */
+  public static Vector elements(SqlType arrayType, Block arrays, int position) {
+    return Vector.of(
+        arrayType.elementType(),
+        ((ArrayBlock) arrays.getUnderlyingValueBlock())
+            .getArray(arrays.getUnderlyingValuePosition(position)));
   }
 }

@@ -1,8 +1,8 @@
 package dev.lanternfish.operators.aggregate;
 
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.aggregate.Accumulator;
 import dev.lanternfish.expr.vector.Vector;
-import dev.lanternfish.operators.accumulator.Accumulator;
-import dev.lanternfish.operators.accumulator.Accumulators;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;
@@ -24,7 +24,8 @@ final class DirectCall implements GroupedCall {
     this.step = step;
     this.stateColumn = stateColumn;
     this.accumulator =
-        Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
+        Functions.aggregate(call.function(), call.argumentTypes())
+            .accumulator(call.argumentTypes(), call.type(), zone);
   }
 
   @Override

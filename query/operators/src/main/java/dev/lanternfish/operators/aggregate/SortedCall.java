@@ -9,10 +9,10 @@ import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowOrder;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.aggregate.Accumulator;
+import dev.lanternfish.expr.aggregate.AggregateFunction;
 import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
-import dev.lanternfish.operators.accumulator.Accumulator;
-import dev.lanternfish.operators.accumulator.Accumulators;
 import dev.lanternfish.operators.hash.GroupTable;
 import dev.lanternfish.operators.sort.Sorter;
 import dev.lanternfish.operators.stage.Pages;
@@ -144,10 +144,11 @@ final class SortedCall implements GroupedCall {
   public Iterator<Page> prepare(int from, int to) {
     groupSizes = LongArrays.grow(groupSizes, orderedSet ? to : 0);
     Accumulator range =
-        orderedSet
-            ? Accumulators.orderedSet(
-                call.function(), types.get(1), group -> groupSizes[from + group])
-            : Accumulators.create(call.function(), call.argumentTypes(), call.type(), zone);
+        Functions.aggregate(call.function(), call.argumentTypes())
+            .factory()
+            .create(
+                new AggregateFunction.Use(
+                    call.argumentTypes(), call.type(), zone, group -> groupSizes[from + group]));
     range.growTo(to - from);
     accumulator = range;
     seen = new GroupTable(types);

@@ -3,13 +3,12 @@ package dev.lanternfish.operators.window;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.aggregate.Accumulator;
+import dev.lanternfish.expr.aggregate.AggregateFunction;
 import dev.lanternfish.expr.vector.Vector;
-import dev.lanternfish.operators.accumulator.Accumulator;
-import dev.lanternfish.operators.accumulator.Accumulators;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.Window;
 import java.time.ZoneId;
@@ -18,7 +17,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +38,9 @@ final class FramedAggregate implements WindowFunction {
   private final Frames frames;
   private final List<SqlType> types;
   private final ZoneId zone;
+  private final AggregateFunction function;
 
-  /**
-   * Null if no blocks are used: the frame only grows, the aggregate cannot be split, or splitting
-   * would change a float's rounding.
-   */
+  /** Null if no blocks are used: the frame only grows, or the aggregate cannot be split. */
   private final @Nullable SqlType stateType;
 
   /** By the block's middle row, which is no other block's. */
@@ -69,9 +65,8 @@ final class FramedAggregate implements WindowFunction {
     boolean onlyGrows =
         call.frame().start().kind() == Window.BoundKind.UNBOUNDED_PRECEDING
             && call.frame().exclusion() == Window.Exclusion.NO_OTHERS;
-    boolean rounds =
-        call.type().layout() == Layout.DOUBLE && !Set.of("min", "max").contains(call.function());
-    stateType = onlyGrows || rounds ? null : Functions.aggregateStateType(call.function(), types);
+    function = Functions.aggregate(call.function(), types);
+    stateType = onlyGrows ? null : Functions.aggregateStateType(call.function(), types);
     accumulator = newAccumulator();
   }
 
@@ -198,7 +193,7 @@ final class FramedAggregate implements WindowFunction {
   }
 
   private Accumulator newAccumulator() {
-    Accumulator created = Accumulators.create(call.function(), types, call.type(), zone);
+    Accumulator created = function.accumulator(types, call.type(), zone);
     created.growTo(1);
     return created;
   }

@@ -1,6 +1,5 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
@@ -13,16 +12,20 @@ import org.jspecify.annotations.Nullable;
  * since squared values would cancel. A function of one argument has y equal to x.
  */
 final class Moments implements Fold.Mergeable {
-  private final String function;
-  private double n;
-  private double sumX;
-  private double sumY;
-  private double xx;
-  private double yy;
-  private double xy;
+  interface Statistic {
+    @Nullable Object of(Moments moments);
+  }
 
-  Moments(String function) {
-    this.function = function;
+  private final Statistic statistic;
+  double n;
+  double sumX;
+  double sumY;
+  double xx;
+  double yy;
+  double xy;
+
+  Moments(Statistic statistic) {
+    this.statistic = statistic;
   }
 
   @Override
@@ -50,29 +53,7 @@ final class Moments implements Fold.Mergeable {
 
   @Override
   public @Nullable Object result() {
-    if (function.equals("regr_count")) {
-      return (long) n;
-    }
-    return n == 0 ? null : statistic();
-  }
-
-  private @Nullable Double statistic() {
-    return switch (function) {
-      case "var_pop", "covar_pop" -> xy / n;
-      case "variance", "var_samp", "covar_samp" -> n < 2 ? null : xy / (n - 1);
-      case "stddev_pop" -> Math.sqrt(xx / n);
-      case "stddev", "stddev_samp" -> n < 2 ? null : Math.sqrt(xx / (n - 1));
-      case "corr" -> xx == 0 || yy == 0 ? null : xy / Math.sqrt(xx * yy);
-      case "regr_slope" -> xx == 0 ? null : xy / xx;
-      case "regr_intercept" -> xx == 0 ? null : (sumY - sumX * xy / xx) / n;
-      case "regr_r2" -> xx == 0 ? null : yy == 0 ? 1 : xy * xy / (xx * yy);
-      case "regr_avgx" -> sumX / n;
-      case "regr_avgy" -> sumY / n;
-      case "regr_sxx" -> xx;
-      case "regr_syy" -> yy;
-      case "regr_sxy" -> xy;
-      default -> throw SqlException.unsupported("aggregate " + function);
-    };
+    return statistic.of(this);
   }
 
   @Override

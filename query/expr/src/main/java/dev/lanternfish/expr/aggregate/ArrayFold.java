@@ -1,4 +1,4 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;

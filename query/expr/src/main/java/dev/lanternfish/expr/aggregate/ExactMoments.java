@@ -1,4 +1,4 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.core.type.Numerics;
 import dev.lanternfish.expr.value.Decimals;
@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The variance and standard deviation of integers and numerics. */
 final class ExactMoments implements Fold.Mergeable {
-  private final String function;
+  private final int lostFreedom;
+  private final boolean root;
   private long count;
   private BigDecimal sum = BigDecimal.ZERO;
   private BigDecimal squares = BigDecimal.ZERO;
 
-  ExactMoments(String function) {
-    this.function = function;
+  ExactMoments(int lostFreedom, boolean root) {
+    this.lostFreedom = lostFreedom;
+    this.root = root;
   }
 
   @Override
@@ -36,7 +38,7 @@ final class ExactMoments implements Fold.Mergeable {
 
   @Override
   public @Nullable Object result() {
-    long freedom = function.endsWith("_pop") ? count : count - 1;
+    long freedom = count - lostFreedom;
     if (freedom <= 0) {
       return null;
     }
@@ -46,7 +48,7 @@ final class ExactMoments implements Fold.Mergeable {
       return BigDecimal.ZERO;
     }
     BigDecimal variance = Decimals.divide(spread, rows.multiply(BigDecimal.valueOf(freedom)));
-    return function.startsWith("var") ? variance : Transcendentals.sqrt(variance, variance.scale());
+    return root ? Transcendentals.sqrt(variance, variance.scale()) : variance;
   }
 
   @Override

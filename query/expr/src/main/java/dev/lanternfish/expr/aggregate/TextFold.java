@@ -1,11 +1,10 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonValues;
 import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.Vector;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -28,35 +27,39 @@ final class TextFold implements Fold {
     this.wrap = wrap;
   }
 
-  static TextFold create(String function, ZoneId zone) {
-    if (function.equals("string_agg")) {
-      return new TextFold(
-          (arguments, row) -> (String) arguments.get(0).get(row),
-          (arguments, row) -> (String) arguments.get(1).get(row),
-          UnaryOperator.identity());
-    }
-    UnaryOperator<String> finish =
-        function.startsWith("jsonb") ? JsonText::normalize : UnaryOperator.identity();
-    Piece value =
-        (arguments, row) ->
-            JsonValues.toJson(arguments.getLast().get(row), arguments.getLast().type(), zone);
-    if (!function.contains("object")) {
-      // PostgreSQL starts a line for each row or array.
-      Piece comma =
-          (arguments, row) ->
-              (function.equals("json_agg_rows") || arguments.getFirst().type().kind() == Kind.ARRAY)
-                      && arguments.getFirst().get(row) != null
-                  ? ", \n "
-                  : ", ";
-      return new TextFold(value, comma, joined -> finish.apply("[" + joined + "]"));
-    }
+  static TextFold ofStrings() {
+    return new TextFold(
+        (arguments, row) -> (String) arguments.get(0).get(row),
+        (arguments, row) -> (String) arguments.get(1).get(row),
+        UnaryOperator.identity());
+  }
+
+  /** A JSON array. PostgreSQL starts a line for each element that is a row or an array. */
+  static TextFold ofElements(AggregateFunction.Use use, boolean lineEach) {
+    return new TextFold(
+        value(use),
+        (arguments, row) -> lineEach && arguments.getFirst().get(row) != null ? ", \n " : ", ",
+        joined -> finish(use, "[" + joined + "]"));
+  }
+
+  static TextFold ofMembers(AggregateFunction.Use use) {
+    Piece value = value(use);
     Piece member =
         (arguments, row) ->
             JsonValues.toKey(
-                    function, arguments.getFirst().get(row), arguments.getFirst().type(), zone)
+                    use.result().toString(), arguments.getFirst().get(row), use.input(), use.zone())
                 + " : "
                 + value.of(arguments, row);
-    return new TextFold(member, (_, _) -> ", ", joined -> finish.apply("{ " + joined + " }"));
+    return new TextFold(member, (_, _) -> ", ", joined -> finish(use, "{ " + joined + " }"));
+  }
+
+  private static Piece value(AggregateFunction.Use use) {
+    return (arguments, row) ->
+        JsonValues.toJson(arguments.getLast().get(row), arguments.getLast().type(), use.zone());
+  }
+
+  private static String finish(AggregateFunction.Use use, String json) {
+    return use.result().kind() == Kind.JSONB ? JsonText.normalize(json) : json;
   }
 
   @Override

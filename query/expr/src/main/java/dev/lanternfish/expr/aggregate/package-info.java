@@ -1,2 +1,2 @@
 /** The aggregate functions, each over many groups at once. */
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;

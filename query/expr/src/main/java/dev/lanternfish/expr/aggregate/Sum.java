@@ -1,4 +1,4 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.Vector;

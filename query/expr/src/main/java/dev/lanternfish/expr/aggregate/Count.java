@@ -1,4 +1,4 @@
-package dev.lanternfish.operators.accumulator;
+package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.Vector;
