@@ -16,6 +16,9 @@ public interface ModelCaller extends AutoCloseable {
    */
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
+  /** Races an ask that holds up a result, if hedging and the LIMIT's allowance permit. */
+  default void hedge(CompletableFuture<Answer> asked) {}
+
   /** How many of a site's answers so far came from a request that the ask itself caused. */
   long paidAnswers(CallSite site);
 

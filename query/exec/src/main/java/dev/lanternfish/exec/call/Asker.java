@@ -1,10 +1,14 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.expr.key.Hashing;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +25,17 @@ final class Asker {
   private final ModelCaller caller;
   private final Route route;
   private final Inbox inbox;
+  private final Spool spool;
 
-  Asker(ModelCaller caller, Route route, Inbox inbox) {
+  Asker(ModelCaller caller, Route route, Inbox inbox, Spool spool) {
+    this.spool = spool;
     this.caller = caller;
     this.route = route;
     this.inbox = inbox;
   }
 
   /** Sends rows to a stop, and returns by how many bytes they grew. */
-  long ask(Route.Stop stop, Page wide, List<WaitingRow> rows) {
+  long ask(Route.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
     List<Question> questions = stop.questions();
     List<List<@Nullable List<Object>>> arguments =
         questions.stream().map(question -> question.argumentsOf(wide)).toList();
@@ -40,6 +46,11 @@ final class Asker {
       WaitingRow row = rows.get(position);
       row.stop = stop;
       row.carried = stop.codec().encode(wide, position);
+      if (spoolLongRows && row.carried.length >= Spool.WORTHWHILE_BYTES) {
+        row.spooled = spool.add(Slices.wrappedBuffer(row.carried));
+        row.carried = WaitingRow.NO_COLUMNS;
+      }
+      row.calls = new ArrayList<>(questions.size());
       row.answers = new Answer[questions.size()];
       long bytes = fixedBytes + row.carried.length;
       int calls = 0;
@@ -66,9 +77,14 @@ final class Asker {
   }
 
   private void send(WaitingRow row, int index, Question question, List<Object> arguments) {
-    caller
-        .ask(question.site(), arguments, Hashing.mix(row.key) + question.site().id())
-        .whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
+    CompletableFuture<Answer> call =
+        caller.ask(question.site(), arguments, Hashing.mix(row.key) + question.site().id());
+    row.calls.add(call);
+    call.whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
+  }
+
+  void hedge(WaitingRow row) {
+    row.calls.stream().filter(call -> !call.isDone()).forEach(caller::hedge);
   }
 
   /** Answers that are shared or stored are free. */

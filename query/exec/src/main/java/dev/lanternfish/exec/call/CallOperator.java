@@ -3,6 +3,7 @@ package dev.lanternfish.exec.call;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -45,6 +46,11 @@ final class CallOperator implements Operator {
   /** Where predicates can swap, this many sub-batches show their costs before the rest start. */
   private static final int TRIAL_SUB_BATCHES = 4;
 
+  /** Once waiting rows hold this much memory, the long columns of further ones wait on disk. */
+  private static final long SPOOL_BEYOND_BYTES = 4 << 20;
+
+  private static final long MAX_SPOOLED_BYTES = 4L << 30;
+
   private static final BitSet NO_STEPS = new BitSet();
 
   private final ModelCall node;
@@ -53,16 +59,19 @@ final class CallOperator implements Operator {
   private final List<CallSite> sites;
   private final CallCounters counters;
   private final Demand demand;
-  private final long slack;
   private final Reservation memory;
   private final long maxBytes;
   private final Route route;
   private final Inbox inbox = new Inbox();
   private final Asker asker;
   private final AskWindow window;
+  private final Spool spool;
   private final long trialRows;
   private final Exit exit;
   private final long firstKey = UUID.randomUUID().getLeastSignificantBits();
+
+  /** Null once all rows are wanted. */
+  private @Nullable LimitWindow limitWindow;
 
   private @Nullable Page input;
   private int inputPosition;
@@ -85,7 +94,9 @@ final class CallOperator implements Operator {
     settings = context.statement().models();
     counters = environment.counters();
     boolean filters = node.steps().stream().anyMatch(step -> step.keep() != null);
-    slack = filters || node.pace() == Pace.AHEAD ? environment.slack() : 0;
+    boolean ahead = node.pace() == Pace.AHEAD;
+    limitWindow =
+        new LimitWindow(node.keepOrder(), !ahead, filters || ahead ? environment.slack() : 0);
     memory = context.memory();
     maxBytes =
         Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
@@ -98,7 +109,8 @@ final class CallOperator implements Operator {
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
     sites = node.asks().stream().map(Ask::site).distinct().toList();
     caller = environment.callers().get();
-    asker = new Asker(caller, route, inbox);
+    spool = new Spool(context.task().spillDirectory());
+    asker = new Asker(caller, route, inbox, spool);
   }
 
   @Override
@@ -127,6 +139,12 @@ final class CallOperator implements Operator {
       nextRaise.thenRun(inbox::wake);
     }
     blocked = inbox.ready();
+    if (wantedRows() == Limit.ALL) {
+      limitWindow = null;
+    } else if (limitWindow != null && waitingRows > 0) {
+      limitWindow.stragglers(System.nanoTime()).forEach(asker::hedge);
+      inbox.wakeSoon();
+    }
     long allowed = wantedRows() - outputRows;
     Page page = allowed > 0 ? exit.take(allowed) : null;
     outputRows += page == null ? 0 : page.getPositionCount();
@@ -164,6 +182,10 @@ final class CallOperator implements Operator {
     List<WaitingRow> rows =
         route.keys(taken, firstKey + startedRows).mapToObj(WaitingRow::new).toList();
     rows.forEach(exit::enter);
+    if (limitWindow instanceof LimitWindow limited) {
+      long now = System.nanoTime();
+      rows.forEach(row -> limited.started(row, now));
+    }
     startedRows += count;
     waitingRows += count;
     long before = waitingBytes;
@@ -178,7 +200,8 @@ final class CallOperator implements Operator {
 
   /** How many rows may start now. Room for them and their answers is then reserved. */
   private int admit(Page page) {
-    long credits = LongMath.saturatedAdd(wantedRows(), slack) - (startedRows - droppedRows);
+    long credits =
+        limitWindow == null ? Limit.ALL : limitWindow.room(wantedRows(), System.nanoTime());
     long wish = Math.min(credits, page.getPositionCount() - inputPosition);
     long room =
         Math.min(window.rows(), Math.max(trialRows, 2 * (startedRows - waitingRows))) - waitingRows;
@@ -196,7 +219,9 @@ final class CallOperator implements Operator {
       boolean withinMinimum = waitingBytes + exit.bytes() + count * rowBytes <= MINIMUM_BYTES;
       if (withinMinimum
           || (count == 1 && waitingRows == 0 && exit.isEmpty())
-          || (needed <= maxBytes && memory.tryResize(needed))) {
+          || (needed <= maxBytes
+              && spool.bytes() < MAX_SPOOLED_BYTES
+              && memory.tryResize(needed))) {
         return (int) count;
       }
     }
@@ -284,14 +309,18 @@ final class CallOperator implements Operator {
       decide(rows, WaitingRow.Fate.KEPT);
       exit.keep(wide, rows);
     } else {
-      waitingBytes += asker.ask(stop, wide, rows);
+      waitingBytes += asker.ask(stop, wide, rows, waitingBytes > SPOOL_BEYOND_BYTES);
     }
   }
 
   private void decide(List<WaitingRow> rows, WaitingRow.Fate fate) {
+    long now = System.nanoTime();
     for (WaitingRow row : rows) {
       waitingBytes -= row.bytes;
       row.decide(fate);
+      if (limitWindow != null) {
+        limitWindow.decided(row, now);
+      }
     }
     waitingRows -= rows.size();
     counters.decided(rows.size());
@@ -316,5 +345,6 @@ final class CallOperator implements Operator {
   @Override
   public void close() {
     caller.close();
+    spool.close();
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Where network threads leave answers, and the driver picks up the rows that have all theirs. */
@@ -26,6 +27,10 @@ final class Inbox {
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(100, MILLISECONDS, Runnable::run);
 
+  private static final Executor AFTER_A_TICK =
+      CompletableFuture.delayedExecutor(50, MILLISECONDS, Runnable::run);
+
+  private final AtomicBoolean ticking = new AtomicBoolean();
   private final ArrayDeque<WaitingRow> complete = new ArrayDeque<>();
   private final Signal arrived = new Signal();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -89,7 +94,7 @@ final class Inbox {
     List<WaitingRow> rows = new ArrayList<>(due ? Math.min(maxRows, complete.size()) : 0);
     for (long bytes = 0; due && bytes < maxBytes && rows.size() < maxRows; ) {
       rows.add(complete.remove());
-      bytes += rows.getLast().bytes;
+      bytes += rows.getLast().fullBytes();
       due = !complete.isEmpty();
     }
     return rows;
@@ -105,6 +110,17 @@ final class Inbox {
   /** Done if there are rows to take. */
   synchronized CompletableFuture<Void> ready() {
     return due ? NOT_BLOCKED : arrived.next();
+  }
+
+  /** Wakes the driver shortly, to look again at what changes with time alone. */
+  void wakeSoon() {
+    if (ticking.compareAndSet(false, true)) {
+      AFTER_A_TICK.execute(
+          () -> {
+            ticking.set(false);
+            wake();
+          });
+    }
   }
 
   void wake() {

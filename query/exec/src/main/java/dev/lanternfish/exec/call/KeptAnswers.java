@@ -86,15 +86,18 @@ public final class KeptAnswers {
         return CompletableFuture.completedFuture(kept.answer());
       }
       CompletableFuture<Answer> asked = caller.ask(site, arguments, sample);
-      CompletableFuture<Answer> noted =
-          asked.whenComplete(
-              (answer, _) -> {
-                if (answer instanceof Answer.Value value) {
-                  keep(key, value, this);
-                }
-              });
-      noted.whenComplete((_, _) -> asked.cancel(false));
-      return noted;
+      asked.thenAccept(
+          answer -> {
+            if (answer instanceof Answer.Value value) {
+              keep(key, value, this);
+            }
+          });
+      return asked;
+    }
+
+    @Override
+    public void hedge(CompletableFuture<Answer> asked) {
+      caller.hedge(asked);
     }
 
     @Override

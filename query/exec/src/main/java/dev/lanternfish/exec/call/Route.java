@@ -127,7 +127,7 @@ final class Route {
   /** Rows that have all their answers at a stop, as wide rows. Columns left behind are NULL. */
   Page rebuild(Stop stop, List<WaitingRow> rows) {
     Block[] wide = allNull(rows.size());
-    Block[] carried = stop.codec().decode(rows.stream().map(row -> row.carried).toList());
+    Block[] carried = stop.codec().decode(rows.stream().map(WaitingRow::takeCarried).toList());
     for (int i = 0; i < carried.length; i++) {
       wide[stop.carried().get(i)] = carried[i];
     }

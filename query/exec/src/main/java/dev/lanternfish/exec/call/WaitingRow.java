@@ -1,7 +1,10 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * way to reach another.
  */
 final class WaitingRow {
-  private static final byte[] NO_COLUMNS = {};
+  static final byte[] NO_COLUMNS = {};
   private static final @Nullable Answer[] NO_ANSWERS = {};
 
   enum Fate {
@@ -27,6 +30,17 @@ final class WaitingRow {
   /** The columns that it needs at its stop, or once it is kept, those to put out. */
   byte[] carried = NO_COLUMNS;
 
+  /** Where those columns are instead, if they are long and many rows wait. */
+  Spool.@Nullable Entry spooled;
+
+  /** Its calls at its stop. */
+  List<CompletableFuture<Answer>> calls = List.of();
+
+  // Kept by the LimitWindow.
+  long startedAt;
+  boolean needed;
+  int hedges;
+
   /** What it counts for in the operator's reservation. */
   long bytes;
 
@@ -41,9 +55,27 @@ final class WaitingRow {
     this.key = key;
   }
 
+  /** Gives up the columns that it has waited with. */
+  byte[] takeCarried() {
+    Spool.Entry entry = spooled;
+    if (entry == null) {
+      return carried;
+    }
+    spooled = null;
+    byte[] columns = entry.read();
+    entry.release();
+    return columns;
+  }
+
+  /** The size of the row once it is put together again. */
+  long fullBytes() {
+    return bytes + (spooled == null ? 0 : spooled.length());
+  }
+
   void decide(Fate decided) {
     fate = decided;
     carried = NO_COLUMNS;
     answers = NO_ANSWERS;
+    calls = List.of();
   }
 }
