@@ -10,4 +10,8 @@ import java.nio.file.Path;
  * @param memory for state that outlives one operator, such as a join's table. It is all freed when
  *     the task ends.
  */
-public record TaskContext(StatementContext statement, TaskMemory memory, Path spillDirectory) {}
+public record TaskContext(StatementContext statement, TaskMemory memory, Path spillDirectory) {
+  public TaskContext with(TaskMemory other) {
+    return new TaskContext(statement, other, spillDirectory);
+  }
+}

@@ -14,6 +14,15 @@ import java.util.Set;
  */
 public record DistributedPlan(
     List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites) {
+  /** Whether several RemoteSources read a fragment. */
+  public boolean isShared(Fragment fragment) {
+    return fragments.stream()
+            .flatMap(reader -> reader.remoteSources().stream())
+            .filter(source -> source.fragments().contains(fragment.id()))
+            .count()
+        > 1;
+  }
+
   public Fragment root() {
     return fragments.getLast();
   }

@@ -5,7 +5,8 @@ import java.util.Optional;
 
 /**
  * A part of a plan that runs as one or more tasks, with no exchange inside it. It holds at most one
- * {@link Scan}, and exactly one {@link RemoteSource} reads it, unless it is the plan's root.
+ * {@link Scan}, and unless it is the plan's root, a {@link RemoteSource} reads it. If several do,
+ * it runs once, and each gets all its rows at a pace of its own.
  *
  * @param id its position in {@link DistributedPlan#fragments}
  */

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * refers to its input's row, unless the node says otherwise. A row may have no columns at all.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
-public sealed interface PlanNode permits Join, RemoteSource, Scan, ValueRows, PlanNode.Unary {
+public sealed interface PlanNode
+    permits Join, Recursion, RemoteSource, RoundSource, Scan, ValueRows, PlanNode.Unary {
   /** A node with one input. */
   sealed interface Unary extends PlanNode
       permits Aggregate,
@@ -20,6 +21,7 @@ public sealed interface PlanNode permits Join, RemoteSource, Scan, ValueRows, Pl
           GroupingSets,
           ModelCall,
           Project,
+          RowIds,
           TableWrite,
           Window,
           SameColumns {
@@ -50,7 +52,7 @@ public sealed interface PlanNode permits Join, RemoteSource, Scan, ValueRows, Pl
       case FirstMatch match -> match.pace() != Pace.NONE;
       case FirstRows first -> first.pace() != Pace.NONE;
       case ModelCall call -> call.pace() != Pace.NONE || call.input().isPaced();
-      case Filter _, Project _, Generate _, Join _, Sort _, Aggregate _, Window _ ->
+      case Filter _, Project _, RowIds _, Generate _, Join _, Sort _, Aggregate _, Window _ ->
           inputs().getFirst().isPaced();
       default -> false;
     };

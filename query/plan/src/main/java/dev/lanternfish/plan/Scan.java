@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the rows of the splits that its task is given.
  *
- * @param columns positions in the source's columns, or {@link #FILE_PATH}
+ * @param columns positions in the source's columns, or those of hidden ones, which are negative
  * @param filter a condition over this node's output that may be used to skip files and row groups.
  *     A {@link Filter} above applies it to rows, so any conjunct may be ignored.
  */
@@ -17,10 +17,19 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
   /** The hidden text column of a table that names the data file of each row. */
   public static final int FILE_PATH = -1;
 
+  /** The hidden bigint column of a table that gives each row's position in its file, from 0. */
+  public static final int ROW_POSITION = -2;
+
   @Override
   public List<SqlType> types() {
     return columns.stream()
-        .map(column -> column == FILE_PATH ? SqlType.TEXT : source.columns().get(column).type())
+        .map(
+            column ->
+                switch (column) {
+                  case FILE_PATH -> SqlType.TEXT;
+                  case ROW_POSITION -> SqlType.BIGINT;
+                  default -> source.columns().get(column).type();
+                })
         .toList();
   }
 

@@ -29,6 +29,7 @@ public record TaskSpec(Fragment fragment, Size size, List<Input> inputs, List<Ta
 
   /**
    * @param windowBytes how much may be sent that the reader has not taken
+   * @param reader tells apart the RemoteSources that read one fragment, each of which gets all rows
    */
-  public record Target(Peer peer, long outlet, int windowBytes) {}
+  public record Target(Peer peer, long outlet, int windowBytes, int reader) {}
 }

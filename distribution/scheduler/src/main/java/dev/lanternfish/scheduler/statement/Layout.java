@@ -42,6 +42,7 @@ final class Layout {
   private final List<Peer> workers;
   private final int planSplits;
   private final long planRows;
+  private int connected;
 
   private Layout(Statement statement, List<Peer> workers) {
     this.statement = statement;
@@ -78,7 +79,8 @@ final class Layout {
   private Stage.Kind kind(Fragment fragment) {
     if (fragment.placement() != Fragment.Placement.WORKERS
         || fragment.scan().isEmpty()
-        || fragment.has(RemoteSource.class)) {
+        || fragment.has(RemoteSource.class)
+        || statement.plan.isShared(fragment)) {
       return Stage.Kind.FIXED;
     }
     for (Fragment reader : fragments) {
@@ -137,6 +139,7 @@ final class Layout {
   }
 
   private void connect(RemoteSource source, Stage reader, List<Stage> stages) {
+    connected++;
     List<Stage> senders = source.fragments().stream().map(stages::get).toList();
     List<Stage.Slot> sending = senders.stream().flatMap(stage -> stage.slots.stream()).toList();
     int expected = senders.stream().mapToInt(stage -> stage.size.tasks()).sum();
@@ -161,7 +164,7 @@ final class Layout {
         sending
             .get(i)
             .targets()
-            .add(new TaskSpec.Target(slot.node(), outlets.get(merged ? i : 0), window));
+            .add(new TaskSpec.Target(slot.node(), outlets.get(merged ? i : 0), window, connected));
       }
     }
   }

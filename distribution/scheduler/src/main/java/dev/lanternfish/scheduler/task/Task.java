@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.TaskContext;
@@ -13,8 +15,11 @@ import dev.lanternfish.exec.match.FirstMatchOperators;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
+import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.stream.RowIdOperators;
 import dev.lanternfish.exec.stream.StreamingOperators;
 import dev.lanternfish.operators.HoldingOperators;
+import dev.lanternfish.operators.recursion.RecursionOperators;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -29,7 +34,10 @@ import dev.lanternfish.scheduler.protocol.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment running on this node. However it ends, all that it holds is freed at once. */
@@ -40,9 +48,11 @@ final class Task {
   private final TaskEdges edges;
   private final Reservation keptAnswersMemory;
   private final CallCounters counters = new CallCounters();
-  private final List<ModelCaller> callers = new ArrayList<>();
+  private final RowIdOperators rowIds;
+  private final Queue<ModelCaller> callers = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private @Nullable DriverGroup drivers;
+  private @Nullable DriverPool pool;
 
   Task(TaskSpec spec, Site site) {
     this.spec = spec;
@@ -52,6 +62,7 @@ final class Task {
         site.node().memory().account(assignment.statement().id(), assignment.calling());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
+    rowIds = new RowIdOperators(assignment.id());
     keptAnswersMemory = memory.reserve();
     done.whenComplete((_, _) -> release());
   }
@@ -100,14 +111,19 @@ final class Task {
             root,
             context,
             count,
-            List.of(
-                edges,
-                new StreamingOperators(),
-                new CallOperators(calls),
-                new FirstMatchOperators(calls.slack()),
-                new HoldingOperators()));
+            Stream.concat(Stream.of(edges), operators(calls).stream()).toList());
     planner.end(edges.send(planner.plan(root), planner));
     return planner;
+  }
+
+  private List<OperatorPlanner> operators(CallEnvironment calls) {
+    return List.of(
+        new StreamingOperators(),
+        new CallOperators(calls),
+        new FirstMatchOperators(calls.slack()),
+        new HoldingOperators(),
+        rowIds,
+        new RecursionOperators(() -> operators(calls), () -> requireNonNull(pool)));
   }
 
   private ModelCaller openCaller() {
@@ -143,6 +159,7 @@ final class Task {
   }
 
   void start(DriverPool pool) {
+    this.pool = pool;
     if (!done.isDone()) {
       edges.inlets.forEach(RemoteInlet::open);
     }

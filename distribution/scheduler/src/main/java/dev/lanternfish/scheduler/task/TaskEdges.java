@@ -11,6 +11,7 @@ import dev.lanternfish.exec.call.RowKeys;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
+import dev.lanternfish.exec.exchange.HeldPages;
 import dev.lanternfish.exec.exchange.MergeSource;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Plans the operators through which rows enter and leave a task: scans, exchanges and writes. */
 final class TaskEdges implements OperatorPlanner {
@@ -142,16 +144,36 @@ final class TaskEdges implements OperatorPlanner {
           ? rows.then(_ -> new ExchangeSink.ToAll(List.of(keptOutput)))
           : planner.gather(rows).then(_ -> new ExchangeSink.ToAll(List.of(ties.result())));
     }
-    return rows.then(EXCHANGE_BYTES, context -> sink(context, rows.drivers()));
+    List<List<TaskSpec.Target>> readers =
+        List.copyOf(
+            spec.targets().stream()
+                .collect(Collectors.groupingBy(TaskSpec.Target::reader))
+                .values());
+    if (readers.size() == 1) {
+      Supplier<List<RemoteInlet>> to =
+          Suppliers.memoize(() -> createInlets(spec.targets(), rows.drivers(), planner.task()));
+      return rows.then(EXCHANGE_BYTES, context -> sink(to.get(), context));
+    }
+    Supplier<HeldPages> held = planner.hold(rows);
+    return new Pipeline(readers.size())
+        .then(_ -> new ExchangeSource(held.get().open()))
+        .then(
+            EXCHANGE_BYTES,
+            context ->
+                sink(createInlets(readers.get(context.driver()), 1, context.task()), context));
   }
 
-  private Operator sink(OperatorContext context, int writers) {
-    if (inlets.isEmpty()) {
-      for (TaskSpec.Target target : spec.targets()) {
-        inlets.add(
-            site.exchanges().createInlet(target, writers, context.task().memory().reserve()));
-      }
-    }
+  private List<RemoteInlet> createInlets(
+      List<TaskSpec.Target> targets, int writers, TaskContext task) {
+    List<RemoteInlet> created =
+        targets.stream()
+            .map(target -> site.exchanges().createInlet(target, writers, task.memory().reserve()))
+            .toList();
+    inlets.addAll(created);
+    return created;
+  }
+
+  private Operator sink(List<RemoteInlet> inlets, OperatorContext context) {
     Partitioning output = spec.fragment().output();
     return switch (inlets.size() == 1 ? Partitioning.Kind.GATHER : output.kind()) {
       case GATHER, BROADCAST -> new ExchangeSink.ToAll(inlets);

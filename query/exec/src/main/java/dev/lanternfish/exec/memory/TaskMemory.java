@@ -28,6 +28,13 @@ public final class TaskMemory implements AutoCloseable {
     }
   }
 
+  /** An account for work that this task starts and ends, whose minimums it was admitted with. */
+  public TaskMemory forSubtask(long minimumBytes) {
+    TaskMemory subtask = pool.account(statement, calling);
+    subtask.add(minimumBytes);
+    return subtask;
+  }
+
   /** A reservation with no guaranteed minimum. */
   public Reservation reserve() {
     return reserve(0);

@@ -8,6 +8,7 @@ import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
+import dev.lanternfish.exec.exchange.HeldPages;
 import dev.lanternfish.exec.exchange.MergeSource;
 import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.plan.PlanNode;
@@ -98,6 +99,13 @@ public final class FragmentPlanner implements TaskPlanner {
                 new HashSink(queues.get(), types, keys, HashSink.Level.DRIVERS, context.memory())));
     return new Pipeline(drivers)
         .then(context -> new ExchangeSource(queues.get().get(context.driver())));
+  }
+
+  @Override
+  public Supplier<HeldPages> hold(Pipeline input) {
+    Supplier<HeldPages> held = Suppliers.memoize(() -> new HeldPages(task, input.drivers()));
+    end(input.then(_ -> new ExchangeSink.ToAll(List.of(held.get()))));
+    return held;
   }
 
   /** Made with the operators, after admission. */

@@ -2,9 +2,11 @@ package dev.lanternfish.exec.pipeline;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.exchange.HeldPages;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.SortKey;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Lays out one task's pipelines. Rows are in order only within a driver, so a node whose output has
@@ -31,6 +33,9 @@ public interface TaskPlanner {
 
   /** The rows dealt out so that those with equal keys meet in one driver. No keys gather. */
   Pipeline partition(Pipeline input, List<SqlType> types, List<Integer> keys);
+
+  /** The rows, kept for any number of readers. They are there once operators are being created. */
+  Supplier<HeldPages> hold(Pipeline input);
 
   /** Ends a pipeline whose last operator puts out nothing, such as a join's build side. */
   void end(Pipeline pipeline);

@@ -16,7 +16,10 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.Recursion;
 import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.RoundSource;
+import dev.lanternfish.plan.RowIds;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
@@ -108,6 +111,19 @@ record NodeText(Annotations annotations, ZoneId zone) {
                           function ->
                               function.function() + "(" + in.list(function.arguments()) + ")")
                       .collect(joining(", ")));
+      case RowIds _ -> List.of("Number the rows");
+      case Recursion recursion ->
+          List.of("Recursion" + (recursion.distinct() ? ", dropping rows seen before" : ""));
+      case RoundSource source ->
+          List.of(
+              "Read "
+                  + source.sources().stream()
+                      .map(
+                          input ->
+                              input == RoundSource.LAST_ROUND
+                                  ? "the last round"
+                                  : "the recursion's input " + (input + 1))
+                      .collect(joining(" and ")));
       case TableWrite write -> List.of("Write " + write.target().name());
       case RemoteSource source ->
           List.of(

@@ -90,7 +90,7 @@ public final class TableScanner implements Scanner {
         new SplitRanges(
             tasks.stream().map(FileScanTask::file).toList(),
             scan.columns().stream()
-                .filter(column -> column != Scan.FILE_PATH)
+                .filter(column -> column >= 0)
                 .map(column -> schema.field(column).fieldId())
                 .toList());
     for (FileScanTask task : tasks) {

@@ -14,7 +14,12 @@ public sealed interface Channel permits FileColumn, Channel.Hidden {
   static List<Channel> of(Scan scan, List<FileColumn> columns) {
     return scan.columns().stream()
         .<Channel>map(
-            position -> position == Scan.FILE_PATH ? Hidden.FILE_PATH : columns.get(position))
+            position ->
+                switch (position) {
+                  case Scan.FILE_PATH -> Hidden.FILE_PATH;
+                  case Scan.ROW_POSITION -> Hidden.ROW_NUMBER;
+                  default -> columns.get(position);
+                })
         .toList();
   }
 }

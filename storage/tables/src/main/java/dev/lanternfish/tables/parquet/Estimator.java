@@ -83,7 +83,7 @@ public final class Estimator {
     Map<Integer, ColumnStatistics> statistics = new HashMap<>();
     for (int index = 0; index < scan.columns().size(); index++) {
       int position = scan.columns().get(index);
-      if (position != Scan.FILE_PATH) {
+      if (position >= 0) {
         FileColumn column = columns.get(position);
         Sample sample = cached(largest, column);
         if (!sample.shares().isEmpty() && scan.filter() != null && reads(scan.filter(), index)) {

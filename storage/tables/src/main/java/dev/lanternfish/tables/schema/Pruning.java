@@ -184,7 +184,7 @@ public final class Pruning {
       return Optional.empty();
     }
     int position = scan.columns().get(column.index());
-    return position != Scan.FILE_PATH
+    return position >= 0
             && IcebergTypes.isOrdered(schema.type(position))
             && !(schema.field(position).type() instanceof Types.TimestampNanoType)
         ? Optional.of(schema.field(position).name())

@@ -1,0 +1,13 @@
+package dev.lanternfish.operators.recursion;
+
+import dev.lanternfish.exec.exchange.Outlet;
+import dev.lanternfish.exec.memory.TaskMemory;
+import java.util.concurrent.CompletableFuture;
+
+/** One run of a recursion's step. */
+record Round(Outlet rows, CompletableFuture<Void> done, TaskMemory memory) {
+  void stop() {
+    done.cancel(false);
+    memory.close();
+  }
+}
