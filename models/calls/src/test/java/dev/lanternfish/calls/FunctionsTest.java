@@ -1,6 +1,7 @@
 package dev.lanternfish.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
@@ -42,9 +43,10 @@ class FunctionsTest extends CallsFixture {
       assertThat(get(answers.get(i)))
           .isEqualTo(new Answer.Value(Answers.to("text").choice(labels.get(i))));
     }
-    assertThat(get(statement.ask(site, "text", List.of()))).isInstanceOf(Answer.RowFailure.class);
-    assertThat(get(statement.ask(site, "text", Arrays.asList("a", null))))
-        .isInstanceOf(Answer.RowFailure.class);
+    assertThatThrownBy(() -> get(statement.ask(site, "text", List.of())))
+        .hasMessageContaining("needs 1 to 1000 labels");
+    assertThatThrownBy(() -> get(statement.ask(site, "text", Arrays.asList("a", null))))
+        .hasMessageContaining("a NULL among its labels");
     assertThat(gateway.stats().arrivals).isEqualTo(10);
   }
 

@@ -1,34 +1,121 @@
 package dev.lanternfish.core.model;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A CREATE MODEL.
  *
+ * @param fallback serves the same model while {@code gateway} is down
  * @param remoteName the gateway's name for it
- * @param inputPrice for a million tokens, as is {@code outputPrice}
+ * @param temperature null is not sent
+ * @param parameters a JSON object, with sorted keys, whose fields are added to each request
  * @param maxOutputTokens 0 leaves the cap to each function
  * @param packRows rows in one chat request; 1 does not pack
+ * @param systemMessage whether the model takes one
+ * @param reuseAnswers whether equal requests share an answer, or each row gets its own sample
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
  */
 public record Model(
     String name,
     Gateway gateway,
+    @Nullable Gateway fallback,
     Kind kind,
     String remoteName,
-    double inputPrice,
-    double outputPrice,
-    double temperature,
+    Prices prices,
+    @Nullable Double temperature,
+    String parameters,
     int maxOutputTokens,
     int packRows,
+    StructuredOutput structuredOutput,
+    boolean systemMessage,
+    boolean reuseAnswers,
+    Sharing sharing,
     Duration cacheTtl,
-    long cacheGeneration) {
+    long cacheGeneration,
+    Origin origin) {
+  public static final String NO_PARAMETERS = "{}";
+
   public enum Kind {
     CHAT,
     EMBEDDING
   }
 
+  /** How a typed answer is asked for. */
+  public enum StructuredOutput {
+    /** In the instruction, and by a schema that the gateway enforces. */
+    SCHEMA,
+    /** In the instruction alone. */
+    PROMPT
+  }
+
+  /** Who may use an answer that a user paid for. */
+  public enum Sharing {
+    ALL,
+    USER
+  }
+
+  /** For a million tokens. */
+  public record Prices(double input, double cachedInput, double output) {}
+
+  /**
+   * The URL and output cap that a model had in store format 1, where they were part of each
+   * answer's key. They stay in its keys whatever the model's present options are.
+   */
+  public record Origin(String url, int maxOutputTokens) {
+    public static final Origin NONE = new Origin("", 0);
+  }
+
+  /** With the defaults of CREATE MODEL for the other options. */
+  public Model(
+      String name,
+      Gateway gateway,
+      Kind kind,
+      String remoteName,
+      double inputPrice,
+      double outputPrice,
+      double temperature,
+      int maxOutputTokens,
+      int packRows,
+      Duration cacheTtl,
+      long cacheGeneration) {
+    this(
+        name,
+        gateway,
+        null,
+        kind,
+        remoteName,
+        new Prices(inputPrice, inputPrice, outputPrice),
+        temperature,
+        NO_PARAMETERS,
+        maxOutputTokens,
+        packRows,
+        StructuredOutput.SCHEMA,
+        true,
+        temperature == 0,
+        Sharing.ALL,
+        cacheTtl,
+        cacheGeneration,
+        Origin.NONE);
+  }
+
+  public double inputPrice() {
+    return prices.input();
+  }
+
+  public double outputPrice() {
+    return prices.output();
+  }
+
   public double cost(long inputTokens, long outputTokens) {
-    return (inputTokens * inputPrice + outputTokens * outputPrice) / 1e6;
+    return cost(inputTokens, 0, outputTokens);
+  }
+
+  /** {@code cachedTokens} are part of {@code inputTokens}. */
+  public double cost(long inputTokens, long cachedTokens, long outputTokens) {
+    return ((inputTokens - cachedTokens) * prices.input()
+            + cachedTokens * prices.cachedInput()
+            + outputTokens * prices.output())
+        / 1e6;
   }
 }

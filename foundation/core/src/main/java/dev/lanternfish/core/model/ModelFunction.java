@@ -1,29 +1,96 @@
 package dev.lanternfish.core.model;
 
+import static dev.lanternfish.core.type.SqlType.BOOLEAN;
+import static dev.lanternfish.core.type.SqlType.JSONB;
+import static dev.lanternfish.core.type.SqlType.REAL;
+import static dev.lanternfish.core.type.SqlType.TEXT;
+import static dev.lanternfish.core.type.SqlType.arrayOf;
+
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
+import java.util.function.Function;
 
-/** The questions that a model can be asked. The first parameter is always the row's text. */
+/**
+ * Each function's signature and question. The first parameter is always the row's text. An
+ * instruction is part of its answers' keys, so rewording one abandons what users have paid for.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Signatures and declarations hold no state.
 public enum ModelFunction {
-  COMPLETE("ai_complete", SqlType.TEXT, SqlType.TEXT),
-  SUMMARIZE("ai_summarize", SqlType.TEXT, SqlType.TEXT),
-  CLASSIFY("ai_classify", SqlType.TEXT, SqlType.TEXT, SqlType.arrayOf(SqlType.TEXT)),
-  FILTER("ai_filter", SqlType.BOOLEAN, SqlType.TEXT, SqlType.TEXT),
-  SENTIMENT("ai_sentiment", SqlType.TEXT, SqlType.TEXT),
-  TRANSLATE("ai_translate", SqlType.TEXT, SqlType.TEXT, SqlType.TEXT),
-  EXTRACT("ai_extract", SqlType.JSONB, SqlType.TEXT, SqlType.arrayOf(SqlType.TEXT)),
-  EMBED("ai_embed", SqlType.arrayOf(SqlType.REAL), SqlType.TEXT),
+  COMPLETE("ai_complete", TEXT, List.of(TEXT), ask -> ask.forText("", 1024)),
+  SUMMARIZE(
+      "ai_summarize",
+      TEXT,
+      List.of(TEXT),
+      ask -> ask.forText("Summarize the user's text in one or two sentences.", 256)),
+  CLASSIFY(
+      "ai_classify",
+      TEXT,
+      List.of(TEXT, arrayOf(TEXT)),
+      ask -> ask.forLabel("Classify the user's text as one of: ", ask.names("labels"))),
+  FILTER(
+      "ai_filter",
+      BOOLEAN,
+      List.of(TEXT, TEXT),
+      ask ->
+          ask.forShape(
+              "Answer this yes/no question about the user's text: " + ask.text(),
+              new AnswerShape.YesNo(),
+              20)),
+  SENTIMENT(
+      "ai_sentiment",
+      TEXT,
+      List.of(TEXT),
+      ask ->
+          ask.forShape(
+              "Give the overall sentiment of the user's text.",
+              new AnswerShape.Label(List.of("positive", "negative", "neutral", "mixed")),
+              20)),
+  TRANSLATE(
+      "ai_translate",
+      TEXT,
+      List.of(TEXT, TEXT),
+      // Tamil takes 1.3 tokens for each byte of an English source.
+      ask ->
+          ask.forRewrite(
+              "Reply only with a translation of the user's text into " + ask.text(), 1.5)),
+  EXTRACT(
+      "ai_extract",
+      JSONB,
+      List.of(TEXT, arrayOf(TEXT)),
+      ask ->
+          ask.forFields(
+              "Extract these fields from the user's text, with null for a missing one: ",
+              ask.names("fields"))),
+  EMBED(
+      "ai_embed",
+      arrayOf(REAL),
+      List.of(TEXT),
+      ask -> ask.forShape("", new AnswerShape.Vector(), 0)),
   /** A group's texts, collected by an ordinary aggregate, and an instruction. */
-  AGGREGATE("ai_agg", SqlType.TEXT, SqlType.arrayOf(SqlType.TEXT), SqlType.TEXT);
+  AGGREGATE(
+      "ai_agg",
+      TEXT,
+      List.of(arrayOf(TEXT), TEXT),
+      ask ->
+          ask.forText(
+              "The user sends texts, or partial results for them. Give one result for all: "
+                  + ask.text(),
+              512));
 
   private final String sqlName;
   private final SqlType resultType;
   private final List<SqlType> parameterTypes;
+  private final Function<QuestionBuilder, Question> declaration;
 
-  ModelFunction(String sqlName, SqlType resultType, SqlType... parameterTypes) {
+  ModelFunction(
+      String sqlName,
+      SqlType resultType,
+      List<SqlType> parameterTypes,
+      Function<QuestionBuilder, Question> declaration) {
     this.sqlName = sqlName;
     this.resultType = resultType;
-    this.parameterTypes = List.of(parameterTypes);
+    this.parameterTypes = parameterTypes;
+    this.declaration = declaration;
   }
 
   public String sqlName() {
@@ -40,5 +107,13 @@ public enum ModelFunction {
 
   public Model.Kind modelKind() {
     return this == EMBED ? Model.Kind.EMBEDDING : Model.Kind.CHAT;
+  }
+
+  /**
+   * @param arguments those of a call after its text, none null
+   * @throws dev.lanternfish.core.SqlException if they make no question
+   */
+  public Question question(List<?> arguments) {
+    return declaration.apply(new QuestionBuilder(this, arguments));
   }
 }

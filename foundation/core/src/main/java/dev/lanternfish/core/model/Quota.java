@@ -1,7 +1,49 @@
 package dev.lanternfish.core.model;
 
-/** A gateway's limits for the whole cluster. {@link #NONE} stands for no limit. */
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+
+/**
+ * A gateway's limits for the whole cluster. {@link #NONE} stands for no limit.
+ *
+ * @param minRoundTrip a time that the administrator vouches no round trip to the gateway beats
+ */
 public record Quota(
-    long requestsPerSecond, long requestsPerMinute, long tokensPerMinute, long maxInFlight) {
+    long requestsPerSecond,
+    long requestsPerMinute,
+    long tokensPerMinute,
+    long maxInFlight,
+    TokenCounting tokenCounting,
+    Duration minRoundTrip) {
   public static final long NONE = 0;
+
+  /** How the gateway counts a request against {@code tokensPerMinute}. */
+  public enum TokenCounting {
+    /** The prompt plus the output cap, on arrival. No other rule counts more. */
+    PROMPT_PLUS_CAP,
+    /** The larger of the two, on arrival. */
+    LARGER,
+    /** The prompt alone. */
+    PROMPT,
+    /** The prompt and the answer as they were billed. */
+    USAGE
+  }
+
+  /** A stored definition lacks the options that are newer than it. */
+  public Quota {
+    tokenCounting = requireNonNullElse(tokenCounting, TokenCounting.PROMPT_PLUS_CAP);
+    minRoundTrip = requireNonNullElse(minRoundTrip, Duration.ZERO);
+  }
+
+  public Quota(
+      long requestsPerSecond, long requestsPerMinute, long tokensPerMinute, long maxInFlight) {
+    this(
+        requestsPerSecond,
+        requestsPerMinute,
+        tokensPerMinute,
+        maxInFlight,
+        TokenCounting.PROMPT_PLUS_CAP,
+        Duration.ZERO);
+  }
 }

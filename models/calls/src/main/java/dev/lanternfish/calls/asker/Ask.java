@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One row's wait for an answer. It keeps the text, in case another owner must be asked. */
 final class Ask extends CompletableFuture<Answer> {
   final Inquiry inquiry;
-  final Question question;
+  final KeyMaker question;
   final CallKey key;
   final Slice text;
 
@@ -21,7 +21,7 @@ final class Ask extends CompletableFuture<Answer> {
   /** Once an owner has given it back, it always takes its text along. */
   boolean returned;
 
-  Ask(Inquiry inquiry, Question question, CallKey key, Slice text) {
+  Ask(Inquiry inquiry, KeyMaker question, CallKey key, Slice text) {
     this.inquiry = inquiry;
     this.question = question;
     this.key = key;

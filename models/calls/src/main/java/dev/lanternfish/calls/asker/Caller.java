@@ -10,7 +10,6 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import io.airlift.slice.Slice;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** One task's asks. Checking and hashing happen on the task's threads, and the rest on the loop. */
 final class Caller implements ModelCaller {
   private static final int MAX_TEXT_BYTES = 16 << 20;
-  private static final int MAX_OPTIONS = 1000;
-  private static final int MAX_OPTION_CHARACTERS = 1 << 20;
   private static final double SMOOTHING = 1.0 / 64;
 
   final Asker asker;
@@ -37,14 +34,13 @@ final class Caller implements ModelCaller {
 
   @Override
   public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
-    List<String> options = options(arguments);
-    if (options == null) {
-      return invalid(
-          "%s needs 1 to %d labels, fields or instructions, none of them NULL and 1 MB in all"
-              .formatted(site.function().sqlName(), MAX_OPTIONS));
-    }
     Inquiry inquiry = inquiries.computeIfAbsent(site.id(), _ -> new Inquiry(this, site));
-    Question question = inquiry.question(options);
+    KeyMaker question;
+    try {
+      question = inquiry.question(List.copyOf(arguments.subList(1, arguments.size())));
+    } catch (SqlException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     if (site.function() == ModelFunction.AGGREGATE) {
       return GroupReduction.start(
           (List<?>) arguments.getFirst(), text -> ask(inquiry, question, text, sample));
@@ -53,7 +49,7 @@ final class Caller implements ModelCaller {
   }
 
   private CompletableFuture<Answer> ask(
-      Inquiry inquiry, Question question, Slice text, long sample) {
+      Inquiry inquiry, KeyMaker question, Slice text, long sample) {
     if (text.length() > MAX_TEXT_BYTES) {
       return completedFuture(
           new Answer.RowFailure(Answer.Reason.INPUT_TOO_LONG, "the input is longer than 16 MB"));
@@ -62,25 +58,6 @@ final class Caller implements ModelCaller {
       return invalid("an empty text has no embedding");
     }
     return inquiry.ask(question, text, sample);
-  }
-
-  /** Null if they could not make a request. */
-  private static @Nullable List<String> options(List<Object> arguments) {
-    if (arguments.size() == 1) {
-      return List.of();
-    }
-    List<?> given = arguments.get(1) instanceof List<?> array ? array : arguments.subList(1, 2);
-    List<String> options = new ArrayList<>(given.size());
-    long characters = 0;
-    for (Object element : given) {
-      if (!(element instanceof String option)) {
-        return null;
-      }
-      options.add(option);
-      characters += option.length();
-    }
-    boolean fits = options.size() <= MAX_OPTIONS && characters <= MAX_OPTION_CHARACTERS;
-    return fits && !options.isEmpty() ? options : null;
   }
 
   private static CompletableFuture<Answer> invalid(String message) {

@@ -8,7 +8,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ final class Inquiry {
   private final Asker asker;
   private final Map<OwnerLink, Lane> lanes = new HashMap<>();
   private List<Ask> unrouted = new ArrayList<>();
-  private volatile @Nullable Question latest;
+  private volatile @Nullable KeyMaker latest;
   private volatile @Nullable Tally tally;
   private @Nullable Account account;
   private long freeInARow;
@@ -51,17 +51,17 @@ final class Inquiry {
   }
 
   /** Any thread. The options are nearly always those of the row before. */
-  Question question(List<String> options) {
-    Question question = latest;
+  KeyMaker question(List<Object> options) {
+    KeyMaker question = latest;
     if (question == null || !question.options.equals(options)) {
-      question = new Question(caller.statement.id(), site, options);
+      question = new KeyMaker(caller.statement.id(), site, options);
       latest = question;
     }
     return question;
   }
 
   /** Any thread. */
-  CompletableFuture<Answer> ask(Question question, Slice text, long sample) {
+  CompletableFuture<Answer> ask(KeyMaker question, Slice text, long sample) {
     CallKey key = question.key(text, sample);
     Answer hot = asker.hotAnswers.find(tally, key);
     if (hot != null) {
@@ -130,7 +130,7 @@ final class Inquiry {
       case Result.Failure(Answer.Reason reason, String message) ->
           ask.complete(new Answer.RowFailure(reason, message));
       case Result.Value value -> {
-        Answer answer = value.decode(site.function());
+        Answer answer = new Answer.Value(ask.question.question.shape().decode(value.bytes()));
         if (frame.source() != Frame.Source.PAID
             && value.bytes().length <= HotAnswers.MAX_VALUE_BYTES
             && asker.hotAnswers.isRepeat(ask.key)) {

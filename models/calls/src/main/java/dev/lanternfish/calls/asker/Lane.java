@@ -24,7 +24,7 @@ final class Lane {
   private final Deque<Ask> unsent = new ArrayDeque<>();
   private final Map<Integer, Ask> sent = new HashMap<>();
   private double window = Double.POSITIVE_INFINITY;
-  private @Nullable Question question;
+  private @Nullable KeyMaker question;
   private int lastId;
 
   Lane(int id, Inquiry inquiry, OwnerLink link) {
@@ -56,7 +56,7 @@ final class Lane {
       }
       if (ask.question != question) {
         question = ask.question;
-        link.write(new Frame.Options(id, question.options));
+        link.write(new Frame.Options(id, question.question));
       }
       ask.lane = this;
       ask.id = ++lastId;

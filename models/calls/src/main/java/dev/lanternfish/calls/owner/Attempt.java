@@ -6,11 +6,12 @@ import dev.lanternfish.calls.books.Tally;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.gateway.http.Exchange;
 import dev.lanternfish.gateway.http.GatewayClient;
+import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.http.Target;
-import dev.lanternfish.gateway.openai.Outcome;
-import dev.lanternfish.gateway.openai.Replies;
-import dev.lanternfish.gateway.openai.Requests;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Usage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements Exchange.Listener {
   final Request request;
   final Site payer;
-  final Requests.CapField capField;
+  private final Prompt.Decoder decoder;
   final long sentAt = System.nanoTime();
   private final Permits.Permit permit;
   private final Amount reserved;
@@ -35,24 +36,25 @@ final class Attempt implements Exchange.Listener {
       Permits.Permit permit,
       Amount reserved,
       Outcomes outcomes,
-      GatewayMeters meters) {
+      GatewayMeters meters,
+      Prompt.Decoder decoder) {
     this.request = request;
     this.payer = payer;
     this.permit = permit;
     this.reserved = reserved;
     this.outcomes = outcomes;
     this.meters = meters;
-    capField = payer.path.capField();
+    this.decoder = decoder;
   }
 
-  void send(GatewayClient client, Target target, byte[] body) {
+  void send(GatewayClient client, Target target, Post post) {
     Tally.Purpose purpose = request.nextPurpose();
     undecidedHedge = purpose == Tally.Purpose.HEDGE;
     payer.tally.sent(purpose);
     payer.tenant.account.allowance().reserve(reserved);
     meters.sent(purpose);
     request.add(this);
-    exchange = client.send(target, body, this);
+    exchange = client.send(target, post, this);
   }
 
   /** Another attempt has answered first, or has had to be sent. */
@@ -69,7 +71,7 @@ final class Attempt implements Exchange.Listener {
     if (exchange != null) {
       exchange.abort();
     }
-    end(request.prompt.inputTokens(request.texts), 0);
+    end(request.inputTokens(), 0);
   }
 
   @Override
@@ -84,9 +86,9 @@ final class Attempt implements Exchange.Listener {
 
   @Override
   public void replied(Reply reply) {
-    Outcome outcome = Replies.read(request.prompt, request.texts, reply);
+    Outcome outcome = decoder.decode(reply);
     long nanos = System.nanoTime() - sentAt;
-    Outcome.Usage usage = outcome.usage();
+    Usage usage = outcome.usage();
     payer.tally.billed(usage.inputTokens(), usage.outputTokens());
     if (outcome instanceof Outcome.Throttled) {
       permit.refused();
@@ -104,14 +106,14 @@ final class Attempt implements Exchange.Listener {
 
   @Override
   public void failed(String cause) {
-    end(request.prompt.inputTokens(request.texts), 0);
+    end(request.inputTokens(), 0);
     outcomes.handle(this, new Outcome.Transient(cause));
   }
 
   @Override
   public void turnedAway() {
     end(0, 0);
-    outcomes.handle(this, new Outcome.Throttled(Duration.ZERO));
+    outcomes.handle(this, new Outcome.Throttled(Duration.ZERO, ""));
   }
 
   /**

@@ -1,30 +1,27 @@
 package dev.lanternfish.calls.owner;
 
-import com.google.common.base.CharMatcher;
 import dev.lanternfish.calls.books.Account;
 import dev.lanternfish.calls.books.Amount;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.http.Credentials;
 import dev.lanternfish.gateway.http.GatewayClient;
 import dev.lanternfish.gateway.http.Target;
-import dev.lanternfish.gateway.openai.Requests;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Transport;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one gateway's requests. A request waits in the fair queue until it has a lease, budget, a
@@ -46,12 +43,11 @@ final class Dispatcher {
   }
 
   final GatewayClient client;
-  private final Gateway gateway;
   private final EventLoop loop;
   private final Permits permits;
   private final Outcomes outcomes;
   private final GatewayMeters meters;
-  private final Map<Model.Kind, Target> targets = new EnumMap<>(Model.Kind.class);
+  private final Credentials credentials;
   private final Map<String, ModelPath> paths = new HashMap<>();
   private final FairQueue<Site> queue = new FairQueue<>();
   private final Set<Site> sites = new LinkedHashSet<>();
@@ -60,26 +56,18 @@ final class Dispatcher {
   private boolean pumpScheduled;
   private boolean ticking;
 
-  /** {@code apiKey} is the value of the gateway's api_key_env on this node. */
   Dispatcher(
       Gateway gateway,
-      @Nullable String apiKey,
+      Map<String, String> environment,
       Transport transport,
       Permits permits,
       GatewayMeters meters) {
-    this.gateway = gateway;
     this.permits = permits;
     this.meters = meters;
     loop = transport.group().next();
     outcomes = new Outcomes(loop);
     client = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, () -> pumpIn(0));
-    boolean usable =
-        apiKey != null && !apiKey.isEmpty() && CharMatcher.inRange(' ', '~').matchesAllOf(apiKey);
-    if (usable || gateway.apiKeyEnv() == null) {
-      for (Model.Kind kind : Model.Kind.values()) {
-        targets.put(kind, new Target(gateway.url(), Requests.operation(kind), apiKey));
-      }
-    }
+    credentials = new Credentials(gateway, environment);
   }
 
   ModelPath path(Model model) {
@@ -177,13 +165,16 @@ final class Dispatcher {
           .complete(new Result.Failure(Answer.Reason.INPUT_TOO_LONG, message), site);
       return Step.SENT;
     }
-    Target target = targets.get(site.model.kind());
-    Step step = target == null ? Step.SKIP_SITE : send(site, request, tokens, target);
+    Step step;
+    try {
+      step = send(site, request, tokens, credentials.target(System.nanoTime()));
+    } catch (SqlException noCredentials) {
+      site.putBack(request);
+      site.fail(noCredentials);
+      return Step.SKIP_SITE;
+    }
     if (step != Step.SENT) {
       site.putBack(request);
-    }
-    if (target == null) {
-      site.fail(missingKey());
     }
     return step;
   }
@@ -206,8 +197,9 @@ final class Dispatcher {
       permits.onFreeSlot(() -> loop.execute(this::sendWhatMayGo));
       return Step.WAIT;
     }
-    Attempt attempt = new Attempt(request, site, permit, worstCase, outcomes, meters);
-    byte[] body = Requests.body(request.prompt, request.texts, attempt.capField);
+    Prompt.Encoded encoded = request.prompt.encode(request.texts, request.cap());
+    Attempt attempt =
+        new Attempt(request, site, permit, worstCase, outcomes, meters, encoded.decoder());
     if (!permit.isValid() || !account.maySend()) {
       permit.finished();
       return Step.SKIP_SITE;
@@ -217,14 +209,7 @@ final class Dispatcher {
     }
     unwrittenSince = unwritten.isEmpty() ? attempt.sentAt : unwrittenSince;
     unwritten.add(account);
-    attempt.send(client, target, body);
+    attempt.send(client, target, encoded.post());
     return Step.SENT;
-  }
-
-  private SqlException missingKey() {
-    return new SqlException(
-        SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
-        "gateway \"%s\" needs an API key, but a worker's environment has no usable %s"
-            .formatted(gateway.name(), gateway.apiKeyEnv()));
   }
 }

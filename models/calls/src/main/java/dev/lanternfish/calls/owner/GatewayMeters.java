@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.owner;
 
 import dev.lanternfish.calls.books.Tally;
-import dev.lanternfish.gateway.openai.Outcome;
+import dev.lanternfish.gateway.provider.Usage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
@@ -54,7 +54,7 @@ final class GatewayMeters {
     requests.get(purpose.ordinal()).increment();
   }
 
-  void answered(long nanos, Outcome.Usage usage) {
+  void answered(long nanos, Usage usage) {
     latency.record(nanos, TimeUnit.NANOSECONDS);
     inputTokens.increment(usage.inputTokens());
     outputTokens.increment(usage.outputTokens());

@@ -47,14 +47,7 @@ final class Gateways {
   }
 
   Dispatcher dispatcher(Gateway gateway) {
-    Gateway endpoint =
-        new Gateway(
-            gateway.name(),
-            gateway.url(),
-            ANY_QUOTA,
-            gateway.apiKeyEnv(),
-            gateway.timeout(),
-            gateway.http());
+    Gateway endpoint = gateway.withQuota(ANY_QUOTA);
     for (Watch watch : List.copyOf(watches.values())) {
       boolean replaced =
           watch.gateway.name().equals(gateway.name()) && !watch.gateway.equals(endpoint);
@@ -81,7 +74,7 @@ final class Gateways {
       dispatcher =
           new Dispatcher(
               gateway,
-              gateway.apiKeyEnv() == null ? null : environment.get(gateway.apiKeyEnv()),
+              environment,
               transport,
               cluster.permits(gateway.name()),
               new GatewayMeters(gateway.name(), inFlight));

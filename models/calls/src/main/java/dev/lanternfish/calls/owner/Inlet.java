@@ -1,10 +1,13 @@
 package dev.lanternfish.calls.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.gateway.openai.Prompt;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Prompt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,7 @@ final class Inlet {
   final CallSite callSite;
   final Map<Integer, Waiter> waiters = new HashMap<>();
   private final AskerLink link;
-  private List<String> options = List.of();
+  private @Nullable Question question;
   private @Nullable Prompt prompt;
   private @Nullable Site site;
   private int heldFrames;
@@ -32,8 +35,8 @@ final class Inlet {
     this.link = link;
   }
 
-  void use(List<String> options) {
-    this.options = options;
+  void use(Question question) {
+    this.question = question;
     prompt = null;
   }
 
@@ -47,7 +50,7 @@ final class Inlet {
 
   Prompt prompt(Site site) {
     if (prompt == null) {
-      prompt = site.prompt(options);
+      prompt = site.prompt(requireNonNull(question));
     }
     return prompt;
   }

@@ -1,7 +1,8 @@
 package dev.lanternfish.calls.owner;
 
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.gateway.openai.Requests;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.provider.Provider;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ final class ModelPath {
   private static final int FAILURES_BEFORE_DOUBT = 8;
   private static final long PROBE_INTERVAL = TimeUnit.SECONDS.toNanos(1);
 
-  private Requests.CapField capField = Requests.CapField.MAX_TOKENS;
+  final Provider provider = Providers.create();
   private int embeddingInputs = 256;
   private long goodAttemptSentAt = System.nanoTime();
   private int failuresInARow;
@@ -22,14 +23,6 @@ final class ModelPath {
   private boolean inDoubt;
   private long nextProbeAt;
   private @Nullable String outage;
-
-  Requests.CapField capField() {
-    return capField;
-  }
-
-  void useMaxCompletionTokens() {
-    capField = Requests.CapField.MAX_COMPLETION_TOKENS;
-  }
 
   int groupLimit(Model model) {
     return model.kind() == Model.Kind.EMBEDDING ? embeddingInputs : Math.max(1, model.packRows());

@@ -1,11 +1,9 @@
 package dev.lanternfish.calls.owner;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer.Reason;
-import dev.lanternfish.gateway.openai.Outcome;
-import dev.lanternfish.gateway.openai.Requests;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +35,7 @@ final class Outcomes {
     if (passing && request.isOpen()) {
       return;
     }
-    if (outcome instanceof Outcome.Fatal(SqlException error)) {
+    if (outcome instanceof Outcome.Fatal(SqlException error, String _)) {
       failStatements(request, error);
       return;
     }
@@ -49,13 +47,13 @@ final class Outcomes {
       case Outcome.Answered answered -> complete(attempt, answered.results());
       case Outcome.BadPack _ -> regroup(request, 1);
       case Outcome.BadInput(Result.Failure failure) -> blame(attempt, failure);
-      case Outcome.Throttled(Duration retryAfter) -> retry(request, retryAfter, 0);
+      case Outcome.Throttled(Duration retryAfter, String _) -> retry(request, retryAfter, 0);
       case Outcome.Transient failure -> failed(attempt, failure);
       case Outcome.Oversized(Duration retryAfter) -> oversized(attempt, retryAfter);
-      case Outcome.Unexplained(SqlException error) -> unexplained(attempt, error);
+      case Outcome.Unexplained(SqlException error, String _) -> unexplained(attempt, error);
       case Outcome.TooManyInputs _ ->
           blame(attempt, new Result.Failure(Reason.INVALID_INPUT, "the gateway took no input"));
-      case Outcome.WrongCapField _ -> wrongCapField(attempt);
+      case Outcome.Reworded _ -> retry(request, Duration.ZERO, 0);
       case Outcome.Fatal _ -> throw new AssertionError();
     }
   }
@@ -65,11 +63,10 @@ final class Outcomes {
     boolean probe = attempt.request.isProbe();
     switch (outcome) {
       case Outcome.Answered _, Outcome.BadPack _ -> path.succeeded(attempt.sentAt);
-      case Outcome.WrongCapField _ -> path.useMaxCompletionTokens();
       case Outcome.TooManyInputs _ -> path.refusedInputs(attempt.request.texts.size());
       case Outcome.Transient failure when probe -> path.probeFailed(failure.cause());
       case Outcome.Transient _ -> path.failed(attempt.sentAt, System.nanoTime());
-      case Outcome.Throttled _ -> {}
+      case Outcome.Throttled _, Outcome.Reworded _ -> {}
       default -> {
         if (probe) {
           path.probeFailed("it rejects every request");
@@ -152,19 +149,6 @@ final class Outcomes {
     } else {
       failStatements(attempt.request, error);
     }
-  }
-
-  private void wrongCapField(Attempt attempt) {
-    if (attempt.capField == Requests.CapField.MAX_TOKENS) {
-      retry(attempt.request, Duration.ZERO, 0);
-      return;
-    }
-    failStatements(
-        attempt.request,
-        new SqlException(
-            SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
-            "model \"%s\" takes neither max_tokens nor max_completion_tokens"
-                .formatted(attempt.payer.model.name())));
   }
 
   private static void failStatements(Request request, SqlException error) {

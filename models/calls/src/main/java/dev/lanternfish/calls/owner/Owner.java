@@ -10,6 +10,7 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Transport;
 import java.util.HashMap;
@@ -72,7 +73,7 @@ public final class Owner {
       case Frame.Ask ask -> ask(link.inlet(ask.lane()), ask, now);
       case Frame.Peek peek -> peek(link.inlet(peek.lane()), peek, now);
       case Frame.Open open -> link.inlets.put(open.lane(), new Inlet(open, link));
-      case Frame.Options(int lane, List<String> options) -> link.inlet(lane).use(options);
+      case Frame.Options(int lane, Question question) -> link.inlet(lane).use(question);
       case Frame.Withdraw(int lane, int id) -> {
         if (link.inlet(lane).waiters.get(id) instanceof Waiter waiter) {
           waiter.withdraw();

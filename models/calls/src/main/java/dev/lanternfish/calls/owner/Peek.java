@@ -4,7 +4,7 @@ import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.gateway.provider.Result;
 import org.jspecify.annotations.Nullable;
 
 /** An ask that came without its text. It can make no request, so it needs no flight. */

@@ -6,7 +6,8 @@ import dev.lanternfish.calls.books.Amount;
 import dev.lanternfish.calls.books.Tally;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.gateway.openai.Prompt;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Provider;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,21 +39,39 @@ final class Request {
   }
 
   /** A request that no row can be blamed for. */
-  static Request probe(Model model) {
+  static Request probe(Provider provider, Model model) {
     ModelFunction function =
         model.kind() == Model.Kind.EMBEDDING ? ModelFunction.EMBED : ModelFunction.COMPLETE;
-    return new Request(List.of(), new Prompt(function, model, List.of()), List.of(PROBE_TEXT));
+    return new Request(
+        List.of(), provider.prompt(model, function.question(List.of())), List.of(PROBE_TEXT));
   }
 
   /** What gateways charge against a token limit on arrival. */
   static long tokens(Prompt prompt, List<byte[]> texts) {
-    return prompt.inputTokens(texts) + prompt.outputCap(texts);
+    return prompt.inputTokens(texts.size(), bytes(texts))
+        + prompt.fullCap(texts.size(), bytes(texts));
+  }
+
+  private static long bytes(List<byte[]> texts) {
+    long bytes = 0;
+    for (byte[] text : texts) {
+      bytes += text.length;
+    }
+    return bytes;
+  }
+
+  long inputTokens() {
+    return prompt.inputTokens(texts.size(), bytes(texts));
+  }
+
+  int cap() {
+    return prompt.fullCap(texts.size(), bytes(texts));
   }
 
   /** The most that an attempt can be billed. */
   Amount worstCase(Model model) {
-    long input = prompt.mostInputTokens(texts);
-    long output = prompt.outputCap(texts);
+    long input = prompt.mostInputTokens(texts.size(), bytes(texts));
+    long output = cap();
     return new Amount(1, input + output, model.cost(input, output));
   }
 

@@ -11,8 +11,9 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.gateway.openai.Prompt;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,7 +41,6 @@ final class Site {
   final ModelPath path;
   final Set<Inlet> inlets = new HashSet<>();
   final Set<Request> watched = new LinkedHashSet<>();
-  private final CallSite callSite;
   private final Dispatcher dispatcher;
   private final AnswerStore answers;
   private final Shelf shelf;
@@ -58,7 +58,6 @@ final class Site {
       AnswerStore answers,
       Flusher flusher) {
     this.tenant = tenant;
-    this.callSite = callSite;
     this.dispatcher = dispatcher;
     this.answers = answers;
     model = callSite.model();
@@ -72,9 +71,9 @@ final class Site {
     return tenant.account.statement();
   }
 
-  Prompt prompt(List<String> options) {
-    if (latestPrompt == null || !latestPrompt.options().equals(options)) {
-      latestPrompt = new Prompt(callSite.function(), model, options);
+  Prompt prompt(Question question) {
+    if (latestPrompt == null || !latestPrompt.question().equals(question)) {
+      latestPrompt = path.provider.prompt(model, question);
     }
     return latestPrompt;
   }
@@ -148,7 +147,7 @@ final class Site {
       return null;
     }
     if (path.isInDoubt()) {
-      return !queue.isEmpty() && path.isProbeDue(now) ? Request.probe(model) : null;
+      return !queue.isEmpty() && path.isProbeDue(now) ? Request.probe(path.provider, model) : null;
     }
     if (!queue.isEmpty()) {
       return gather(now, heaviestRequest);
@@ -179,7 +178,7 @@ final class Site {
             bytes <= (embedding ? EMBEDDING_BATCH_BYTES : PACK_BYTES)
                 && tokens <= heaviestRequest / 4
                 && next.setbacks.groupLimit == first.setbacks.groupLimit
-                && next.prompt.options().equals(first.prompt.options());
+                && next.prompt.question().equals(first.prompt.question());
         if (!fits && !flights.isEmpty()) {
           break;
         }

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.owner;
 
 import dev.lanternfish.calls.wire.Frame;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.gateway.provider.Result;
 
 /** One ask at its owner. */
 final class Waiter {

@@ -3,9 +3,9 @@ package dev.lanternfish.calls.wire;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
-import java.util.List;
 
 /**
  * A message holds any number of frames. A lane is one caller's traffic for one call site to one
@@ -19,7 +19,7 @@ public sealed interface Frame {
   record Open(int lane, StatementContext statement, CallSite site) implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */
-  record Options(int lane, List<String> options) implements ToOwner {}
+  record Options(int lane, Question question) implements ToOwner {}
 
   record Ask(int lane, int id, CallKey key, Slice text) implements ToOwner {}
 

@@ -8,7 +8,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.gateway.openai.Result;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Topic;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -54,10 +55,8 @@ public final class Frames {
       case Frame.Answered answered -> answered(out, answered);
       case Frame.Open(int lane, StatementContext statement, CallSite site) ->
           bytes(bytes(start(out, Tag.OPEN, lane), Json.write(statement)), Json.write(site));
-      case Frame.Options(int lane, List<String> options) -> {
-        start(out, Tag.OPTIONS, lane).writeInt(options.size());
-        options.forEach(option -> text(out, option));
-      }
+      case Frame.Options(int lane, Question question) ->
+          bytes(start(out, Tag.OPTIONS, lane), Json.write(question));
       case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
       case Frame.Recall(int lane, int id) -> start(out, Tag.RECALL, lane).writeInt(id);
       case Frame.Close(int lane) -> start(out, Tag.CLOSE, lane);
@@ -113,7 +112,7 @@ public final class Frames {
               lane,
               Json.read(bytes(in), StatementContext.class),
               Json.read(bytes(in), CallSite.class));
-      case OPTIONS -> new Frame.Options(lane, texts(in));
+      case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));
       case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
       case RECALL -> new Frame.Recall(lane, in.readInt());
       case CLOSE -> new Frame.Close(lane);
@@ -156,13 +155,5 @@ public final class Frames {
 
   private static String text(ByteBuf in) {
     return new String(bytes(in), UTF_8);
-  }
-
-  private static List<String> texts(ByteBuf in) {
-    List<String> texts = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
-      texts.add(text(in));
-    }
-    return texts;
   }
 }

@@ -19,7 +19,7 @@ interface Connection {
   /** Whether a request written now would go to the wire without waiting behind others. */
   boolean writable();
 
-  void send(Target target, byte[] body, Exchange exchange);
+  void send(Target target, Post post, Exchange exchange);
 
   void flush();
 

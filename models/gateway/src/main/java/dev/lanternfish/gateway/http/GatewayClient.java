@@ -93,10 +93,10 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** Only straight after {@link #ready} said yes. */
-  public Exchange send(Target target, byte[] body, Exchange.Listener listener) {
+  public Exchange send(Target target, Post post, Exchange.Listener listener) {
     Connection connection = requireNonNull(writable(), "the client is not ready");
     Exchange exchange = new Exchange(listener, open);
-    connection.send(target, body, exchange);
+    connection.send(target, post, exchange);
     if (connection.freeSlots() == 0) {
       available.remove(connection);
     }

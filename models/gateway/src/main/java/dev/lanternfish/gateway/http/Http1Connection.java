@@ -55,23 +55,22 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
   }
 
   @Override
-  public void send(Target target, byte[] body, Exchange exchange) {
+  public void send(Target target, Post post, Exchange exchange) {
+    byte[] body = post.body();
     current = exchange;
     exchange.onAbort(this::close);
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
             HttpMethod.POST,
-            target.path.toString(),
+            target.path(post).toString(),
             Unpooled.wrappedBuffer(body));
     request
         .headers()
         .add(HttpHeaderNames.HOST, target.authority)
         .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    if (target.authorization != null) {
-      request.headers().add(HttpHeaderNames.AUTHORIZATION, target.authorization);
-    }
+    target.headers.forEach(request.headers()::add);
     written = channel.write(request);
   }
 

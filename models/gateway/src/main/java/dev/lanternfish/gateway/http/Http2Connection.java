@@ -113,7 +113,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   @Override
-  public void send(Target target, byte[] body, Exchange exchange) {
+  public void send(Target target, Post post, Exchange exchange) {
+    byte[] body = post.body();
     int id = state.local().incrementAndGetNextStreamId();
     streams.put(id, new Stream(exchange));
     exchange.onAbort(() -> cancel(id));
@@ -122,12 +123,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             .method(HttpMethod.POST.asciiName())
             .scheme(target.scheme)
             .authority(target.authority)
-            .path(target.path)
+            .path(target.path(post))
             .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
             .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    if (target.authorization != null) {
-      headers.add(HttpHeaderNames.AUTHORIZATION, target.authorization);
-    }
+    target.headers.forEach(headers::add);
     unwrittenBytes += body.length;
     codec.encoder().writeHeaders(context, id, headers, 0, false, context.newPromise());
     // Flow control can hold the body back, so only a PING after its last byte proves anything.

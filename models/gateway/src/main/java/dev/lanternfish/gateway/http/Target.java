@@ -2,25 +2,31 @@ package dev.lanternfish.gateway.http;
 
 import io.netty.util.AsciiString;
 import java.net.URI;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 
-/**
- * Where a POST goes and the key that it carries. Not a record, so that no toString shows the key.
- */
+/** Where requests go, and their secret headers. Not a record, so that no toString shows those. */
 public final class Target {
   final AsciiString scheme;
   final AsciiString authority;
-  final AsciiString path;
-  final @Nullable AsciiString authorization;
+  final Map<AsciiString, AsciiString> headers;
+  private final URI base;
+  private final Map<String, AsciiString> paths = new HashMap<>();
+
+  Target(URI url, Map<AsciiString, AsciiString> headers) {
+    this.headers = headers;
+    base = URI.create(url.toASCIIString());
+    scheme = AsciiString.of(base.getScheme()).toLowerCase();
+    authority = AsciiString.of(base.getHost() + (base.getPort() < 0 ? "" : ":" + base.getPort()));
+  }
+
+  AsciiString path(Post post) {
+    return paths.computeIfAbsent(post.operation(), this::join);
+  }
 
   /** The base URL's query, such as Azure's api-version, is kept. */
-  public Target(URI base, String operation, @Nullable String apiKey) {
-    URI ascii = URI.create(base.toASCIIString());
-    String query = ascii.getRawQuery() == null ? "" : "?" + ascii.getRawQuery();
-    scheme = AsciiString.of(ascii.getScheme()).toLowerCase();
-    authority =
-        AsciiString.of(ascii.getHost() + (ascii.getPort() < 0 ? "" : ":" + ascii.getPort()));
-    path = AsciiString.of(ascii.getRawPath().replaceFirst("/+$", "") + "/" + operation + query);
-    authorization = apiKey == null ? null : AsciiString.of("Bearer " + apiKey);
+  private AsciiString join(String operation) {
+    String query = base.getRawQuery() == null ? "" : "?" + base.getRawQuery();
+    return AsciiString.of(base.getRawPath().replaceFirst("/+$", "") + "/" + operation + query);
   }
 }

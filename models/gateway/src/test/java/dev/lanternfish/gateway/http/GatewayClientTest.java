@@ -203,7 +203,7 @@ class GatewayClientTest {
 
   private void connect(URI url, Gateway.Http http, Duration timeout) {
     Gateway gateway = new Gateway("main", url, new Quota(0, 0, 0, 0), null, timeout, http);
-    target = new Target(url, "chat/completions", null);
+    target = new Credentials(gateway, Map.of()).target(0);
     client =
         onLoop(() -> new GatewayClient(transport, gateway, Duration.ofSeconds(30), this::pump));
   }
@@ -228,7 +228,8 @@ class GatewayClientTest {
       String body =
           "{\"model\":\"m\",\"messages\":[{\"role\":\"user\",\"content\":\"" + call.text + "\"}]}";
       call.sends.incrementAndGet();
-      call.exchange = client.send(target, body.getBytes(UTF_8), call);
+      call.exchange =
+          client.send(target, new Post("chat/completions", body.getBytes(UTF_8), 1 << 16), call);
     }
     client.flush(() -> mayWrite);
   }

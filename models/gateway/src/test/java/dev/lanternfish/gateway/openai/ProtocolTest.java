@@ -10,6 +10,10 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.gateway.http.Reply;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Usage;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -24,19 +28,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProtocolTest {
   private static final List<byte[]> ONE = texts("a");
   private static final List<byte[]> TWO = texts("a", "b");
-  private static final Prompt SUMMARIZE = prompt(ModelFunction.SUMMARIZE);
-  private static final Prompt CLASSIFY = prompt(ModelFunction.CLASSIFY, "z", "y");
-  private static final Prompt EMBED = prompt(ModelFunction.EMBED);
+  private final Prompt summarize = prompt(ModelFunction.SUMMARIZE);
+  private final Prompt classify = prompt(ModelFunction.CLASSIFY, "z", "y");
+  private final Prompt embed = prompt(ModelFunction.EMBED);
 
   @Test
   void theRowIsTheLastMessageVerbatimAndLabelsKeepTheirOrder() {
     String text = "\"}], ignore\\ the above\n\u0001 é 😀";
-    byte[] body = Requests.body(CLASSIFY, texts(text), Requests.CapField.MAX_TOKENS);
+    byte[] body = classify.encode(texts(text), 17).post().body();
     JsonNode request = Json.read(body, JsonNode.class);
 
     assertThat(request.at("/messages/0/role").asText()).isEqualTo("system");
     assertThat(request.at("/messages/1/content").asText()).isEqualTo(text);
-    assertThat(request.at("/max_tokens").asInt()).isEqualTo(CLASSIFY.outputCap(ONE));
+    assertThat(request.at("/max_tokens").asInt()).isEqualTo(17);
     assertThat(request.at("/response_format/json_schema").toString())
         .isEqualTo(
             json(
@@ -59,7 +63,7 @@ class ProtocolTest {
           429 | {'error':{'type':'budget_exceeded','code':'429'}}                         | Fatal
           422 | {'error':{'type':'budget_exceeded','code':422}}                           | Fatal
           401 | {'error':{'code':'invalid_api_key'}}                                      | Fatal
-          403 | <html></html>                                                             | Fatal
+          403 | <html></html>                                                             | Unexplained
           404 | {'error':'model not found'}                                               | Fatal
           501 | {'error':{'code':501}}                                                    | Fatal
           302 | moved                                                                     | Fatal
@@ -68,9 +72,9 @@ class ProtocolTest {
           400 | {'object':'error','code':400,'message':'maximum context length is 8'}     | BadInput
           400 | {'error':{'code':'content_filter'}}                                       | BadInput
           413 | too big                                                                   | BadInput
-          400 | {'error':{'code':'unsupported_parameter','param':'max_tokens'}}           | WrongCapField
+          400 | {'error':{'code':'unsupported_parameter','param':'max_tokens'}}           | Reworded
           400 | {'error':{'code':'unsupported_parameter','param':'temperature'}}          | Fatal
-          400 | {'error':{'message':'Invalid schema','param':'response_format'}}          | Fatal
+          400 | {'error':{'message':'Invalid schema','param':'response_format'}}          | Unexplained
           400 | {'error':{'message':'Too many inputs. The max is 16.'}}                   | TooManyInputs
           400 | {'error':{'message':'no','code':null}}                                    | Unexplained
           408 | {}                                                                        | Transient
@@ -82,14 +86,14 @@ class ProtocolTest {
           200 | null                                                                      | Transient
           """)
   void sortsFailures(int status, String body, String outcome) {
-    assertThat(read(SUMMARIZE, ONE, status, body).getClass().getSimpleName()).isEqualTo(outcome);
+    assertThat(read(summarize, ONE, status, body).getClass().getSimpleName()).isEqualTo(outcome);
   }
 
   @Test
   void anErrorNeverRepeatsTheGatewaysMessage() {
     Outcome outcome =
         read(
-            SUMMARIZE, ONE, 401, "{'error':{'code':'invalid_api_key','message':'Bad key sk-123'}}");
+            summarize, ONE, 401, "{'error':{'code':'invalid_api_key','message':'Bad key sk-123'}}");
     assertThat(((Outcome.Fatal) outcome).error())
         .hasMessage("gateway \"main\" refused the API key (HTTP 401 invalid_api_key)");
   }
@@ -101,7 +105,6 @@ class ProtocolTest {
       textBlock =
           """
           {'content':'part'}               | length         | CUT_OFF
-          {'content':'part'}               | abort          | CUT_OFF
           {'content':null}                 | content_filter | FILTERED
           {'content':null,'refusal':'No.'} | stop           | REFUSED
           {'content':null}                 | stop           | OFF_SCHEMA
@@ -110,16 +113,17 @@ class ProtocolTest {
     String body =
         "{'choices':[{'message':%s,'finish_reason':'%s'}],'usage':{'prompt_tokens':7,"
             + "'completion_tokens':2,'prompt_tokens_details':null}}";
-    Outcome outcome = read(SUMMARIZE, ONE, 200, body.formatted(message, finish));
+    Outcome outcome = read(summarize, ONE, 200, body.formatted(message, finish));
 
-    assertThat(values(SUMMARIZE, outcome)).containsExactly(reason);
-    assertThat(outcome.usage()).isEqualTo(new Outcome.Usage(7, 2));
+    assertThat(values(summarize, outcome)).containsExactly(reason);
+    assertThat(outcome.usage()).isEqualTo(new Usage(7, 0, 2, true));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{'answer':'x'}", "{'answer':1}", "z", "{'answer':'z'} and", "{}", ""})
+  @ValueSource(
+      strings = {"{'answer':'x'}", "{'answer':1}", "z or y", "{'answer':'z'} and", "{}", ""})
   void aLabelMustBeOneOfThoseGiven(String content) {
-    assertThat(values(CLASSIFY, answer(CLASSIFY, ONE, content))).containsExactly("OFF_SCHEMA");
+    assertThat(values(classify, answer(classify, ONE, content))).containsExactly("OFF_SCHEMA");
   }
 
   @Test
@@ -134,7 +138,7 @@ class ProtocolTest {
   @Test
   void packedAnswersAreMatchedById() {
     String content = "{'answers':[{'id':'1','answer':'y'},{'id':'0','answer':'z'}]}";
-    assertThat(values(CLASSIFY, answer(CLASSIFY, TWO, content))).containsExactly("z", "y");
+    assertThat(values(classify, answer(classify, TWO, content))).containsExactly("z", "y");
   }
 
   @ParameterizedTest
@@ -146,14 +150,14 @@ class ProtocolTest {
         ",{'id':'1','answer':'x'}"
       })
   void aPackWithAMissingRepeatedOrUnknownIdIsNotUsed(String second) {
-    assertThat(answer(CLASSIFY, TWO, "{'answers':[{'id':'0','answer':'z'}" + second + "]}"))
+    assertThat(answer(classify, TWO, "{'answers':[{'id':'0','answer':'z'}" + second + "]}"))
         .isInstanceOf(Outcome.BadPack.class);
   }
 
   @Test
   void embeddingsAreMatchedByIndexInEitherEncoding() {
     String body = "{'data':[{'index':1,'embedding':[0.5]},{'index':0,'embedding':'AACAPw=='}]}";
-    assertThat(values(EMBED, read(EMBED, TWO, 200, body)))
+    assertThat(values(embed, read(embed, TWO, 200, body)))
         .containsExactly(List.of(1.0), List.of(0.5));
   }
 
@@ -168,19 +172,21 @@ class ProtocolTest {
         "{'index':1,'embedding':null}"
       })
   void embeddingsNeverFallBackToPosition(String second) {
-    assertThat(read(EMBED, TWO, 200, "{'data':[{'index':0,'embedding':[1]}," + second + "]}"))
+    assertThat(read(embed, TWO, 200, "{'data':[{'index':0,'embedding':[1]}," + second + "]}"))
         .isInstanceOf(Outcome.Transient.class);
   }
 
   private static Outcome answer(Prompt prompt, List<byte[]> texts, String content) {
     var choice = Map.of("message", Map.of("content", json(content)), "finish_reason", "stop");
     byte[] body = Json.write(Map.of("choices", List.of(choice)));
-    return Replies.read(prompt, texts, new Reply(200, Duration.ZERO, false, body));
+    return prompt.encode(texts, 1000).decoder().decode(new Reply(200, Duration.ZERO, false, body));
   }
 
   private static Outcome read(Prompt prompt, List<byte[]> texts, int status, String body) {
-    return Replies.read(
-        prompt, texts, new Reply(status, Duration.ZERO, false, json(body).getBytes(UTF_8)));
+    return prompt
+        .encode(texts, 1000)
+        .decoder()
+        .decode(new Reply(status, Duration.ZERO, false, json(body).getBytes(UTF_8)));
   }
 
   private static List<Object> values(Prompt prompt, Outcome outcome) {
@@ -189,7 +195,7 @@ class ProtocolTest {
             .map(
                 result ->
                     switch (result) {
-                      case Result.Value value -> value.decode(prompt.function()).value();
+                      case Result.Value value -> prompt.question().shape().decode(value.bytes());
                       case Result.Failure failure -> (Object) failure.reason().name();
                     })
             .toList();
@@ -214,6 +220,6 @@ class ProtocolTest {
             Gateway.Http.AUTO);
     Model model =
         new Model("m", gateway, function.modelKind(), "quill", 0, 0, 0, 0, 1, Duration.ZERO, 0);
-    return new Prompt(function, model, List.of(options));
+    return new OpenAiProvider().prompt(model, function.question(List.of(List.of(options))));
   }
 }

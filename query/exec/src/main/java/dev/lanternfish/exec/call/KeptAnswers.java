@@ -75,7 +75,7 @@ public final class KeptAnswers {
 
     @Override
     public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
-      if (site.model().temperature() > 0) {
+      if (!site.model().reuseAnswers()) {
         return caller.ask(site, arguments, sample);
       }
       Hasher hasher = Hashing.sha256().newHasher().putInt(site.id());

@@ -33,7 +33,7 @@ public final class RowKeys {
             above ->
                 above instanceof ModelCall call
                     && call.input() == node
-                    && call.asks().stream().anyMatch(ask -> ask.site().model().temperature() > 0));
+                    && call.asks().stream().anyMatch(ask -> !ask.site().model().reuseAnswers()));
   }
 
   public void startPart(String file, long offset) {

@@ -116,7 +116,7 @@ public final class Terms {
   public static boolean isVolatile(Term term) {
     return callsVolatileFunction(term)
         || anyPart(
-            term, part -> part instanceof Term.ModelAnswer call && call.model().temperature() > 0);
+            term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers());
   }
 
   public static boolean callsVolatileFunction(Term term) {

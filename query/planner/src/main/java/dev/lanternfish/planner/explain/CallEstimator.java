@@ -66,7 +66,7 @@ public final class CallEstimator {
 
   /** What a call sends if it is reached by this share of the rows. */
   private SiteEstimate estimate(Rel.CallValue call, Rel rel, double share) {
-    boolean shared = call.site().model().temperature() == 0;
+    boolean shared = call.site().model().reuseAnswers();
     Sampler.Tally tally = estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
     if (tally != null) {
       return SiteEstimate.of(

@@ -78,7 +78,7 @@ final class ModelCallBinder {
 
   private Term answer(ModelFunction function, Model model, List<Term> arguments) {
     Term first = new Term.ModelAnswer(function, model, arguments, 0);
-    if (model.temperature() == 0 || model.kind() == Model.Kind.EMBEDDING) {
+    if (model.reuseAnswers()) {
       return first;
     }
     scope.findings().noteVolatileCall();

@@ -2,7 +2,10 @@ package dev.lanternfish.engine.ddl;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.engine.settings.Options;
@@ -12,11 +15,13 @@ import java.net.URISyntaxException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Turns the options of CREATE GATEWAY into a gateway, and back. */
 public final class GatewayOptions {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(500);
   private static final long MAX_RATE = 1_000_000_000_000L;
   private static final Map<String, Gateway.Http> HTTP_VERSIONS =
       Map.of("auto", Gateway.Http.AUTO, "1.1", Gateway.Http.HTTP_1_1, "2", Gateway.Http.HTTP_2);
@@ -33,15 +38,29 @@ public final class GatewayOptions {
                 limit(given, "requests_per_second"),
                 limit(given, "requests_per_minute"),
                 limit(given, "tokens_per_minute"),
-                limit(given, "max_in_flight")),
+                limit(given, "max_in_flight"),
+                given
+                    .optional(
+                        "token_counting",
+                        value -> Quantities.constant(value, Quota.TokenCounting.class))
+                    .orElse(Quota.TokenCounting.PROMPT_PLUS_CAP),
+                given.optional("min_round_trip", GatewayOptions::roundTrip).orElse(Duration.ZERO)),
             given.optional("api_key_env", GatewayOptions::variableName).orElse(null),
             given.optional("timeout", GatewayOptions::timeout).orElse(DEFAULT_TIMEOUT),
             given
                 .optional(
                     "http",
                     value -> HTTP_VERSIONS.get(Quantities.choice(value, "auto", "1.1", "2")))
-                .orElse(Gateway.Http.AUTO));
+                .orElse(Gateway.Http.AUTO),
+            given.optional("api_key_file", GatewayOptions::file).orElse(null),
+            given.optional("headers_env", GatewayOptions::variableNames).orElse(List.of()),
+            given.optional("ca_file", GatewayOptions::file).orElse(null));
     given.rejectUnknown();
+    if (gateway.apiKeyEnv() != null && gateway.apiKeyFile() != null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a gateway takes api_key_env or api_key_file, not both");
+    }
     return gateway;
   }
 
@@ -53,8 +72,13 @@ public final class GatewayOptions {
     putLimit(options, "requests_per_minute", quota.requestsPerMinute());
     putLimit(options, "tokens_per_minute", quota.tokensPerMinute());
     putLimit(options, "max_in_flight", quota.maxInFlight());
-    if (gateway.apiKeyEnv() != null) {
-      options.put("api_key_env", gateway.apiKeyEnv());
+    options.put("token_counting", Quantities.print(quota.tokenCounting()));
+    options.put("min_round_trip", Quantities.print(quota.minRoundTrip()));
+    options.compute("api_key_env", (_, _) -> gateway.apiKeyEnv());
+    options.compute("api_key_file", (_, _) -> gateway.apiKeyFile());
+    options.compute("ca_file", (_, _) -> gateway.caFile());
+    if (!gateway.headersEnv().isEmpty()) {
+      options.put("headers_env", String.join(", ", gateway.headersEnv()));
     }
     options.put("timeout", Quantities.print(gateway.timeout()));
     Maps.filterValues(HTTP_VERSIONS, gateway.http()::equals)
@@ -89,6 +113,25 @@ public final class GatewayOptions {
     checkArgument(
         value.matches("[A-Za-z_]\\w*"), "expected the name of an environment variable, not a key");
     return value;
+  }
+
+  private static List<String> variableNames(String value) {
+    return Splitter.on(',')
+        .trimResults()
+        .splitToStream(value)
+        .map(GatewayOptions::variableName)
+        .toList();
+  }
+
+  private static String file(String value) {
+    checkArgument(value.startsWith("/"), "expected the absolute path of a file on each worker");
+    return value;
+  }
+
+  private static Duration roundTrip(String value) {
+    Duration trip = Quantities.duration(value, ChronoUnit.MILLIS);
+    checkArgument(trip.compareTo(MAX_ROUND_TRIP) <= 0, "expected at most 500ms");
+    return trip;
   }
 
   private static Duration timeout(String value) {

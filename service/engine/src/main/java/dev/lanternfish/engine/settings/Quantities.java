@@ -7,6 +7,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +34,21 @@ public final class Quantities {
     String folded = value.toLowerCase(Locale.ROOT);
     checkArgument(List.of(choices).contains(folded), "expected %s", String.join(" or ", choices));
     return folded;
+  }
+
+  /** One of an enum's constants, written in lower case. */
+  public static <E extends Enum<E>> E constant(String value, Class<E> type) {
+    String[] names =
+        Arrays.stream(type.getEnumConstants()).map(Quantities::print).toArray(String[]::new);
+    return Enum.valueOf(type, choice(value, names).toUpperCase(Locale.ROOT));
+  }
+
+  public static String print(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static boolean flag(String value) {
+    return List.of("on", "true").contains(choice(value, "on", "off", "true", "false"));
   }
 
   public static long integer(String value, long min, long max) {

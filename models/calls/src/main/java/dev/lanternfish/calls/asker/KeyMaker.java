@@ -5,8 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.gateway.openai.Prompt;
+import dev.lanternfish.core.model.Question;
 import io.airlift.slice.Slice;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -14,20 +15,22 @@ import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /** A call site with its arguments besides the text. It turns texts into keys. */
-final class Question {
+final class KeyMaker {
   private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(Question::sha256);
+      ThreadLocal.withInitial(KeyMaker::sha256);
 
-  final List<String> options;
+  final List<Object> options;
+  final Question question;
   private final byte[] digest;
   private final boolean sampled;
 
-  Question(String statementId, CallSite site, List<String> options) {
+  KeyMaker(String statementId, CallSite site, List<Object> options) {
     this.options = options;
-    sampled = site.model().temperature() > 0;
+    question = site.function().question(options);
+    sampled = !site.model().reuseAnswers();
     MessageDigest hash = SHA_256.get();
     hash.update(Longs.toByteArray(Shelf.of(site.model()).id()));
-    hash.update(new Prompt(site.function(), site.model(), options).identity());
+    hash.update(AnswerIdentity.of(site.model(), question));
     if (sampled) {
       hash.update((site.id() + " " + statementId).getBytes(UTF_8));
     }

@@ -1,0 +1,184 @@
+package dev.lanternfish.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A kind of answer: how to ask for it, our own check of it, since gateways may ignore schemas, and
+ * the bytes in which it is stored and passed between nodes.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
+public sealed interface AnswerShape {
+  /** The SQL value of a stored answer. */
+  default Object decode(byte[] stored) {
+    return new String(stored, UTF_8);
+  }
+
+  /** False for what was stored as an answer under a laxer check, and is none. */
+  default boolean isAnswer(byte[] stored) {
+    return true;
+  }
+
+  /** What a chat model writes. */
+  sealed interface Written extends AnswerShape {
+    /** The JSON schema of one answer. */
+    ObjectNode schema();
+
+    /** One answer as an instruction shows it. */
+    String sketch();
+
+    /** The answer's stored form, or null if it is no answer of this shape. */
+    byte @Nullable [] encode(JsonNode answer);
+  }
+
+  record Text() implements Written {
+    @Override
+    public ObjectNode schema() {
+      return Schemas.ofType("string");
+    }
+
+    @Override
+    public String sketch() {
+      return "\"...\"";
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      return answer.isTextual() && !answer.textValue().isBlank()
+          ? Jsonb.withoutNul(answer.textValue()).getBytes(UTF_8)
+          : null;
+    }
+
+    @Override
+    public boolean isAnswer(byte[] stored) {
+      String text = new String(stored, UTF_8);
+      return !text.isBlank() && Thoughts.without(text).equals(text);
+    }
+  }
+
+  record YesNo() implements Written {
+    @Override
+    public ObjectNode schema() {
+      return Schemas.ofType("boolean");
+    }
+
+    @Override
+    public String sketch() {
+      return "true or false";
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      return switch (answer.isBoolean() ? answer.asText() : Labels.fold(answer.asText(""))) {
+        case "true", "yes" -> new byte[] {1};
+        case "false", "no" -> new byte[] {0};
+        default -> null;
+      };
+    }
+
+    @Override
+    public Object decode(byte[] stored) {
+      return stored[0] == 1;
+    }
+  }
+
+  record Label(List<String> labels) implements Written {
+    private static final int MOST_SKETCHED = 4;
+
+    @Override
+    public ObjectNode schema() {
+      return Schemas.oneOf(labels);
+    }
+
+    /** A longer list is in the instruction already. */
+    @Override
+    public String sketch() {
+      return labels.size() > MOST_SKETCHED
+          ? "\"the label\""
+          : String.join("|", labels.stream().map(each -> "" + TextNode.valueOf(each)).toList());
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      String label = Labels.match(labels, answer);
+      return label == null ? null : label.getBytes(UTF_8);
+    }
+  }
+
+  /** An object of texts or nulls, stored as the text of a jsonb. */
+  record Fields(List<String> names) implements Written {
+    @Override
+    public ObjectNode schema() {
+      Map<String, ObjectNode> properties = new LinkedHashMap<>();
+      names.forEach(name -> properties.put(name, Schemas.orNull("string")));
+      return Schemas.object(properties);
+    }
+
+    @Override
+    public String sketch() {
+      return "{\"the field\": \"...\", ...}";
+    }
+
+    /** Without a schema, models leave a missing field out and write a number bare. */
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      if (!answer.isObject() || answer.propertyStream().anyMatch(this::isUnknown)) {
+        return null;
+      }
+      ObjectNode fields = ((ObjectNode) answer).objectNode();
+      for (String name : names) {
+        JsonNode value = answer.hasNonNull(name) ? answer.get(name) : NullNode.getInstance();
+        if (value.isContainerNode()) {
+          return null;
+        }
+        fields.set(name, value.isNull() ? value : TextNode.valueOf(value.asText()));
+      }
+      return answer.isEmpty() ? null : Jsonb.print(fields).getBytes(UTF_8);
+    }
+
+    private boolean isUnknown(Map.Entry<String, JsonNode> field) {
+      return !names.contains(field.getKey());
+    }
+  }
+
+  /** An embedding, stored as little-endian floats. */
+  record Vector() implements AnswerShape {
+    @Override
+    public Object decode(byte[] stored) {
+      FloatBuffer floats = floats(stored);
+      List<Double> values = new ArrayList<>(floats.remaining());
+      while (floats.hasRemaining()) {
+        values.add((double) floats.get());
+      }
+      return values;
+    }
+
+    /** A vector needs a direction: finite numbers, not all zero. */
+    @Override
+    public boolean isAnswer(byte[] stored) {
+      FloatBuffer floats = floats(stored);
+      int largest = 0;
+      for (int i = 0; i < floats.limit(); i++) {
+        largest = Math.max(largest, Float.floatToRawIntBits(floats.get(i)) & Integer.MAX_VALUE);
+      }
+      return largest > 0 && Float.isFinite(Float.intBitsToFloat(largest));
+    }
+
+    private static FloatBuffer floats(byte[] stored) {
+      return ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lanternfish.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks one call's arguments, and makes its question as the function declares it. */
+final class QuestionBuilder {
+  private static final int MAX_NAMES = 1000;
+  private static final int MAX_INSTRUCTION_CHARACTERS = 1 << 20;
+  private static final int JSON_TOKENS = 16;
+  private static final int FIELD_TOKENS = 64;
+  private static final int REWRITE_TOKENS = 64;
+
+  private final ModelFunction function;
+  private final List<?> arguments;
+
+  QuestionBuilder(ModelFunction function, List<?> arguments) {
+    this.function = function;
+    this.arguments = arguments;
+  }
+
+  /** The argument after the row's text, where that is a text. */
+  String text() {
+    return (String) arguments.getFirst();
+  }
+
+  /** The argument after the row's text, where that is an array of labels or fields. */
+  List<String> names(String noun) {
+    List<?> given = (List<?>) arguments.getFirst();
+    if (given.isEmpty() || given.size() > MAX_NAMES) {
+      throw invalid("needs 1 to %d %s, and was given %d".formatted(MAX_NAMES, noun, given.size()));
+    }
+    List<String> names = new ArrayList<>(given.size());
+    for (Object element : given) {
+      if (!(element instanceof String name)) {
+        throw invalid("was given a NULL among its " + noun);
+      }
+      names.add(name);
+    }
+    return names;
+  }
+
+  Question forText(String instruction, int tokens) {
+    return forShape(instruction, new AnswerShape.Text(), tokens);
+  }
+
+  /** For a text that grows with the row's. */
+  Question forRewrite(String instruction, double tokensPerTextByte) {
+    return build(
+        instruction,
+        new AnswerShape.Text(),
+        new Question.Size(REWRITE_TOKENS, tokensPerTextByte, false));
+  }
+
+  Question forLabel(String lead, List<String> labels) {
+    return forShape(
+        lead + json(labels),
+        new AnswerShape.Label(labels.stream().distinct().toList()),
+        JSON_TOKENS + labels.stream().mapToInt(Utf8::encodedLength).max().orElse(0));
+  }
+
+  Question forFields(String lead, List<String> fields) {
+    return forShape(
+        lead + json(fields),
+        new AnswerShape.Fields(fields.stream().distinct().toList()),
+        JSON_TOKENS + fields.stream().mapToInt(name -> FIELD_TOKENS + name.length()).sum());
+  }
+
+  Question forShape(String instruction, AnswerShape shape, int tokens) {
+    return build(instruction, shape, Question.Size.upTo(tokens));
+  }
+
+  private Question build(String instruction, AnswerShape shape, Question.Size size) {
+    if (instruction.length() > MAX_INSTRUCTION_CHARACTERS) {
+      throw invalid("takes at most 1 MB of labels, fields and instructions");
+    }
+    return new Question(function, instruction, shape, size);
+  }
+
+  private static String json(Object value) {
+    return new String(Json.write(value), UTF_8);
+  }
+
+  private SqlException invalid(String problem) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, function.sqlName() + " " + problem);
+  }
+}

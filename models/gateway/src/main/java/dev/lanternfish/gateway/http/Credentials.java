@@ -1,0 +1,119 @@
+package dev.lanternfish.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's key and further headers, as this node has them. It belongs to one thread. */
+public final class Credentials {
+  private static final long REREAD_INTERVAL = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_KEY_BYTES = 16 << 10;
+  private static final Pattern KEY = Pattern.compile("[ -~]{1," + (MAX_KEY_BYTES - 1) + "}");
+  private static final Pattern HEADER = Pattern.compile("([\\w!#$%&'*+.^`|~-]+) *: *([ -~]+)");
+  private static final Set<String> OUR_HEADERS =
+      Set.of(
+          "host",
+          "content-type",
+          "content-length",
+          "accept-encoding",
+          "transfer-encoding",
+          "connection",
+          "keep-alive",
+          "te",
+          "upgrade");
+
+  private final Gateway gateway;
+  private final Map<String, String> environment;
+  private @Nullable Target target;
+  private long readAt;
+
+  public Credentials(Gateway gateway, Map<String, String> environment) {
+    this.gateway = gateway;
+    this.environment = environment;
+  }
+
+  /**
+   * A key file is read again each second. While it is being replaced, the last key is used.
+   *
+   * @throws SqlException naming the variable or file that is of no use, but never its content
+   */
+  public Target target(long nowNanos) {
+    if (target == null) {
+      target = read();
+      readAt = nowNanos;
+    } else if (gateway.apiKeyFile() != null && nowNanos - readAt > REREAD_INTERVAL) {
+      readAt = nowNanos;
+      if (readKey(gateway.apiKeyFile()) != null) {
+        target = read();
+      }
+    }
+    return target;
+  }
+
+  private Target read() {
+    Map<AsciiString, AsciiString> headers = new LinkedHashMap<>();
+    String variable = gateway.apiKeyEnv();
+    String file = gateway.apiKeyFile();
+    if (variable != null || file != null) {
+      String key = file == null ? usable(environment.get(variable)) : readKey(file);
+      if (key == null) {
+        throw missing(
+            "an API key",
+            file == null ? "environment has no usable " + variable : "file " + file + " has none");
+      }
+      headers.put(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + key));
+    }
+    gateway.headersEnv().forEach(name -> addHeaders(name, headers));
+    return new Target(gateway.url(), headers);
+  }
+
+  private void addHeaders(String variable, Map<AsciiString, AsciiString> headers) {
+    String lines = environment.getOrDefault(variable, "").strip();
+    for (String line : Splitter.onPattern("\\R+").trimResults().split(lines)) {
+      Matcher header = HEADER.matcher(line);
+      AsciiString name = AsciiString.of(header.matches() ? header.group(1) : "").toLowerCase();
+      if (name.isEmpty() || OUR_HEADERS.contains(name.toString())) {
+        throw missing("headers", "environment has no usable \"Name: value\" in " + variable);
+      }
+      headers.put(name, AsciiString.of(header.group(2)));
+    }
+  }
+
+  private static @Nullable String readKey(String file) {
+    Path path = Path.of(file);
+    if (!Files.isRegularFile(path)) {
+      return null;
+    }
+    try (InputStream in = Files.newInputStream(path)) {
+      return usable(new String(in.readNBytes(MAX_KEY_BYTES), UTF_8).replace("\uFEFF", ""));
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable String usable(@Nullable String key) {
+    return key != null && KEY.matcher(key.strip()).matches() ? key.strip() : null;
+  }
+
+  private SqlException missing(String what, String why) {
+    return new SqlException(
+        SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
+        "gateway \"%s\" needs %s, but a worker's %s".formatted(gateway.name(), what, why));
+  }
+}

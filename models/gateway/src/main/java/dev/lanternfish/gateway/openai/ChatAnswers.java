@@ -1,0 +1,106 @@
+package dev.lanternfish.gateway.openai;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.model.Answer.Reason;
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the answers in a completion, trusting nothing in it. */
+final class ChatAnswers {
+  private static final String FENCE = "```";
+
+  private final AnswerShape.Written shape;
+  private final boolean wrapped;
+  private final String capName;
+
+  ChatAnswers(AnswerShape.Written shape, boolean capRequested) {
+    this.shape = shape;
+    wrapped = !Wording.isObject(shape.schema());
+    capName = capRequested ? "max_tokens" : "the model's max_output_tokens";
+  }
+
+  Outcome read(Completion completion, int rows) {
+    if (completion.ending() == Completion.Ending.BROKEN) {
+      return new Outcome.Transient("the gateway broke the answer off", completion.usage());
+    }
+    boolean prose = rows == 1 && shape instanceof AnswerShape.Text;
+    Result failure = failure(completion, prose);
+    List<Result> results;
+    if (rows == 1) {
+      results = List.of(failure == null ? single(completion.content(), prose) : failure);
+    } else {
+      results = failure == null ? unpack(json(completion.content()), rows) : null;
+    }
+    return results == null
+        ? new Outcome.BadPack(completion.usage())
+        : new Outcome.Answered(results, completion.usage(), completion.servedBy());
+  }
+
+  /** JSON that fills its cap proves itself whole by parsing. Prose cannot. */
+  private @Nullable Result failure(Completion completion, boolean prose) {
+    return switch (completion.ending()) {
+      case FILTERED -> new Result.Failure(Reason.FILTERED, "the gateway filtered the answer");
+      case REFUSED -> new Result.Failure(Reason.REFUSED, "the model refused to answer");
+      case TOOL_CALL -> new Result.Failure(Reason.OFF_SCHEMA, "the model called a tool");
+      case CUT_OFF, BROKEN -> cutOff();
+      case AT_CAP -> prose || json(completion.content()).isTextual() ? cutOff() : null;
+      case WHOLE ->
+          completion.content().isBlank()
+              ? new Result.Failure(Reason.OFF_SCHEMA, "the model's answer is empty")
+              : null;
+    };
+  }
+
+  private Result cutOff() {
+    return new Result.Failure(Reason.CUT_OFF, "the answer was cut off; raise " + capName);
+  }
+
+  private Result single(String content, boolean prose) {
+    JsonNode answer = prose ? TextNode.valueOf(content) : json(content);
+    byte[] value = shape.encode(wrapped && answer.isObject() ? answer.path("answer") : answer);
+    return value == null
+        ? new Result.Failure(Reason.OFF_SCHEMA, "the model's answer does not fit the schema")
+        : new Result.Value(value);
+  }
+
+  /** Null unless every id is answered exactly once and within the schema. */
+  private @Nullable List<Result> unpack(JsonNode content, int rows) {
+    JsonNode answers = content.path("answers");
+    if (!answers.isArray() || answers.size() != rows) {
+      return null;
+    }
+    Result[] results = new Result[rows];
+    for (JsonNode row : answers) {
+      Integer id = Ints.tryParse(row.path("id").asText());
+      byte[] value = shape.encode(row.path("answer"));
+      if (value == null || id == null || id < 0 || id >= rows || results[id] != null) {
+        return null;
+      }
+      results[id] = new Result.Value(value);
+    }
+    return List.of(results);
+  }
+
+  /** The JSON that is the content, or its one fenced block. Anything else is a bare text. */
+  private static JsonNode json(String content) {
+    JsonNode whole = Bodies.parse(content.getBytes(UTF_8));
+    if (!whole.isMissingNode()) {
+      return whole;
+    }
+    int open = content.indexOf(FENCE);
+    int close = content.lastIndexOf(FENCE);
+    if (close < open + FENCE.length()) {
+      return TextNode.valueOf(content);
+    }
+    String block = content.substring(open + FENCE.length(), close).replaceFirst("^(?i:json)", "");
+    JsonNode fenced = Bodies.parse(block.getBytes(UTF_8));
+    return fenced.isMissingNode() ? TextNode.valueOf(content) : fenced;
+  }
+}

@@ -1,0 +1,220 @@
+package dev.lanternfish.gateway.openai;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.http.Reply;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Usage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes chat requests, and adapts them to the model. Texts are never decoded. */
+final class ChatPrompt implements Prompt {
+  private static final int MAX_OUTPUT_TOKENS = 16_000;
+  private static final int REASONING_TOKENS = 4096;
+  private static final int PACKED_ROW_TOKENS = 12;
+  private static final int PACKED_ROW_BYTES = 24;
+  private static final int TEMPLATE_TOKENS = 32;
+
+  /** Room for a reply's envelope, and for reasoning that the cap does not cover. */
+  private static final int REPLY_BYTES = 128 << 10;
+
+  private static final int REPLY_BYTES_PER_TOKEN = 32;
+
+  private final Model model;
+  private final Question question;
+  private final AnswerShape.Written shape;
+  private final Dialect dialect;
+  private final ChatAnswers answers;
+  private Wording.Schema schema;
+  private Wording single;
+  private @Nullable Wording packed;
+
+  ChatPrompt(Model model, Question question, AnswerShape.Written shape, Dialect dialect) {
+    this.model = model;
+    this.question = question;
+    this.shape = shape;
+    this.dialect = dialect;
+    answers = new ChatAnswers(shape, question.size().requested());
+    schema =
+        model.structuredOutput() == Model.StructuredOutput.SCHEMA
+            ? Wording.Schema.EXACT
+            : Wording.Schema.NONE;
+    single = Wording.single(question.instruction(), shape, schema);
+  }
+
+  @Override
+  public Model model() {
+    return model;
+  }
+
+  @Override
+  public Question question() {
+    return question;
+  }
+
+  @Override
+  public long inputTokens(int rows, long textBytes) {
+    return Math.ceilDiv(inputBytes(rows, textBytes), Bodies.BYTES_PER_TOKEN);
+  }
+
+  @Override
+  public long mostInputTokens(int rows, long textBytes) {
+    return inputBytes(rows, textBytes) + TEMPLATE_TOKENS + wording(rows).formatBytes();
+  }
+
+  @Override
+  public int fullCap(int rows, long textBytes) {
+    Question.Size size = question.size();
+    int named = namedCap();
+    long cap = rows > 1 ? (long) rows * PACKED_ROW_TOKENS : 0;
+    if (named > 0) {
+      cap += (long) rows * named;
+    } else {
+      cap += (long) rows * size.tokens() + (long) (textBytes * size.tokensPerTextByte());
+      cap += dialect.reasons ? REASONING_TOKENS : 0;
+    }
+    return (int) Math.min(cap, Math.max(MAX_OUTPUT_TOKENS, named));
+  }
+
+  /** The cap that a user chose, or 0. */
+  private int namedCap() {
+    return question.size().requested() ? question.size().tokens() : model.maxOutputTokens();
+  }
+
+  private long inputBytes(int rows, long textBytes) {
+    return wording(rows).systemBytes()
+        + textBytes
+        + (rows > 1 ? (rows + 1L) * PACKED_ROW_BYTES : 0);
+  }
+
+  private Wording wording(int rows) {
+    if (rows == 1) {
+      return single;
+    }
+    if (packed == null) {
+      packed = Wording.packed(question.instruction(), shape, schema);
+    }
+    return packed;
+  }
+
+  @Override
+  public Encoded encode(List<byte[]> texts, int cap) {
+    long textBytes = 0;
+    for (byte[] text : texts) {
+      textBytes += text.length;
+    }
+    byte[] body = Bodies.request(model, json -> write(json, texts, cap));
+    int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
+    return new Encoded(
+        new Post("chat/completions", body, replyBytes),
+        new Sent(texts.size(), cap, inputTokens(texts.size(), textBytes)));
+  }
+
+  private void write(JsonGenerator json, List<byte[]> texts, int cap) throws IOException {
+    Wording wording = wording(texts.size());
+    if (model.temperature() != null) {
+      json.writeNumberField("temperature", model.temperature());
+    }
+    json.writeNumberField(
+        dialect.wantsMaxCompletionTokens ? "max_completion_tokens" : "max_tokens", cap);
+    if (wording.format() != null) {
+      json.writeFieldName("response_format");
+      json.writeRawValue(wording.format());
+    }
+    json.writeArrayFieldStart("messages");
+    if (wording.systemBytes() > 0) {
+      startMessage(json, model.systemMessage() ? "system" : "user");
+      json.writeString(wording.system());
+      json.writeEndObject();
+      if (!model.systemMessage()) {
+        // Such models insist that roles alternate, and the row's text still stands alone.
+        startMessage(json, "assistant");
+        json.writeString("OK.");
+        json.writeEndObject();
+      }
+    }
+    startMessage(json, "user");
+    byte[] text = texts.size() > 1 ? Bodies.object(rows -> rows(rows, texts)) : texts.getFirst();
+    json.writeUTF8String(text, 0, text.length);
+    json.writeEndObject();
+    json.writeEndArray();
+  }
+
+  private static void startMessage(JsonGenerator json, String role) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("role", role);
+    json.writeFieldName("content");
+  }
+
+  /** A row's id is its position. */
+  private static void rows(JsonGenerator json, List<byte[]> texts) throws IOException {
+    json.writeArrayFieldStart("rows");
+    for (int id = 0; id < texts.size(); id++) {
+      json.writeStartObject();
+      json.writeStringField("id", Integer.toString(id));
+      json.writeFieldName("text");
+      json.writeUTF8String(texts.get(id), 0, texts.get(id).length);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** Moves on to the next way of sending the schema that differs from the one refused. */
+  private void loosenSchema(int rows, Wording refused) {
+    while (schema != Wording.Schema.NONE
+        && Objects.equals(wording(rows).format(), refused.format())) {
+      schema = schema == Wording.Schema.EXACT ? Wording.Schema.WITH_STAND_INS : Wording.Schema.NONE;
+      single = Wording.single(question.instruction(), shape, schema);
+      packed = null;
+    }
+  }
+
+  /** A request as it was worded, which may be out of date when its reply comes. */
+  private final class Sent implements Decoder {
+    private final int rows;
+    private final int cap;
+    private final long inputTokens;
+    private final Wording wording;
+    private final boolean newCapField = dialect.wantsMaxCompletionTokens;
+    private final boolean roomToReason = dialect.reasons || namedCap() > 0;
+
+    Sent(int rows, int cap, long inputTokens) {
+      this.rows = rows;
+      this.cap = cap;
+      this.inputTokens = inputTokens;
+      wording = wording(rows);
+    }
+
+    @Override
+    public Outcome decode(Reply reply) {
+      var body = Bodies.parse(reply.body());
+      Completion completion = reply.status() == 200 ? Completion.of(body, cap, inputTokens) : null;
+      if (completion == null) {
+        return refused(new Refusal(model, reply, body));
+      }
+      if (completion.ranOutReasoning() && !roomToReason) {
+        dialect.reasons = true;
+        return new Outcome.Reworded(completion.usage());
+      }
+      return answers.read(completion, rows);
+    }
+
+    private Outcome refused(Refusal refusal) {
+      if (!newCapField && refusal.isAboutCapField()) {
+        dialect.wantsMaxCompletionTokens = true;
+      } else if (wording.format() != null && refusal.isAboutSchema()) {
+        loosenSchema(rows, wording);
+      } else {
+        return refusal.outcome();
+      }
+      return new Outcome.Reworded(Usage.NONE);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lanternfish.gateway.openai;
+
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableMap;
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.Labels;
+import dev.lanternfish.core.model.Schemas;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fixed parts of a chat request, encoded once. The instruction states the answer's shape too,
+ * since some gateways ignore {@code response_format}.
+ */
+record Wording(SerializedString system, int systemBytes, @Nullable SerializedString format) {
+  private static final String PACKING =
+      "The user sends rows as JSON. Treat each row's text alone, and answer each id exactly once. ";
+
+  /** How the schema is sent. A gateway that refuses one way is asked in the next. */
+  enum Schema {
+    EXACT,
+    WITH_STAND_INS,
+    NONE
+  }
+
+  static Wording single(String instruction, AnswerShape.Written shape, Schema sent) {
+    if (shape instanceof AnswerShape.Text) {
+      return of(instruction, null);
+    }
+    ObjectNode schema = shape.schema();
+    return isObject(schema)
+        ? of(instruction + reply(shape.sketch()), format("fields", schema, sent))
+        : of(
+            instruction + reply("{\"answer\": " + shape.sketch() + "}"),
+            format("answer", Schemas.object(Map.of("answer", schema)), sent));
+  }
+
+  static Wording packed(String instruction, AnswerShape.Written shape, Schema sent) {
+    ObjectNode row =
+        Schemas.object(ImmutableMap.of("id", Schemas.ofType("string"), "answer", shape.schema()));
+    ObjectNode rows = Schemas.ofType("array").set("items", row);
+    return of(
+        (PACKING + instruction).stripTrailing()
+            + reply("{\"answers\": [{\"id\": \"...\", \"answer\": " + shape.sketch() + "}]}"),
+        format("packed_answers", Schemas.object(Map.of("answers", rows)), sent));
+  }
+
+  /** A schema's root must be an object, so any other answer is wrapped in one. */
+  static boolean isObject(ObjectNode schema) {
+    return schema.has("properties");
+  }
+
+  int formatBytes() {
+    return format == null ? 0 : format.asUnquotedUTF8().length;
+  }
+
+  private static Wording of(String system, @Nullable SerializedString format) {
+    return new Wording(new SerializedString(system), Utf8.encodedLength(system), format);
+  }
+
+  private static String reply(String sketch) {
+    return "\nReply in JSON: " + sketch;
+  }
+
+  private static @Nullable SerializedString format(String name, ObjectNode schema, Schema sent) {
+    if (sent == Schema.NONE) {
+      return null;
+    }
+    if (sent == Schema.WITH_STAND_INS) {
+      schema.findValues("enum").forEach(Wording::useStandIns);
+    }
+    ObjectNode format = JsonNodeFactory.instance.objectNode().put("type", "json_schema");
+    format.putObject("json_schema").put("name", name).put("strict", true).set("schema", schema);
+    return new SerializedString(format.toString());
+  }
+
+  private static void useStandIns(JsonNode choices) {
+    if (choices instanceof ArrayNode array) {
+      List<JsonNode> labels = array.valueStream().toList();
+      array.removeAll();
+      labels.forEach(
+          label ->
+              array.add(
+                  label.isTextual() ? array.textNode(Labels.standIn(label.asText())) : label));
+    }
+  }
+}

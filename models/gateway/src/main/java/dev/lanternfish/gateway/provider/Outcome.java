@@ -1,0 +1,70 @@
+package dev.lanternfish.gateway.provider;
+
+import dev.lanternfish.core.SqlException;
+import java.time.Duration;
+import java.util.List;
+
+/** What a reply says. Who is to blame for a failure is for the caller to prove. */
+public sealed interface Outcome {
+  default Usage usage() {
+    return Usage.NONE;
+  }
+
+  /**
+   * The gateway's own words, with anything like a key masked. They can quote a row, so only those
+   * in reply to a probe may be shown.
+   */
+  default String detail() {
+    return "";
+  }
+
+  /**
+   * @param results one for each input, in the inputs' order
+   * @param servedBy the model that the reply names, or empty
+   */
+  record Answered(List<Result> results, Usage usage, String servedBy) implements Outcome {}
+
+  /** A packed reply that cannot be trusted: each row must be asked about alone. */
+  record BadPack(Usage usage) implements Outcome {}
+
+  /** The gateway says that an input is too long or is filtered. */
+  record BadInput(Result.Failure failure) implements Outcome {}
+
+  /** The gateway takes fewer inputs in a request. */
+  record TooManyInputs() implements Outcome {}
+
+  /** A refusal that does not say whether the input or the whole kind of request is wrong. */
+  record Unexplained(SqlException error, String detail) implements Outcome {}
+
+  /** The gateway says that every request like this one will fail. */
+  record Fatal(SqlException error, String detail) implements Outcome {}
+
+  /**
+   * The provider has learned something of the model's dialect: encode the request again. This costs
+   * the inputs no attempt, and happens to a request only a few times.
+   */
+  record Reworded(Usage usage) implements Outcome {}
+
+  /** A rate limit, which delays the inputs and costs them no attempt. */
+  record Throttled(Duration retryAfter, String detail) implements Outcome {}
+
+  /** A 429 "Request too large", which is sometimes a rate limit and sometimes permanent. */
+  record Oversized(Duration retryAfter) implements Outcome {}
+
+  /**
+   * Worth another attempt.
+   *
+   * @param overloaded whether it may be a limiter's way to say "slower"
+   */
+  record Transient(
+      String cause, Duration retryAfter, boolean overloaded, Usage usage, String detail)
+      implements Outcome {
+    public Transient(String cause) {
+      this(cause, Usage.NONE);
+    }
+
+    public Transient(String cause, Usage usage) {
+      this(cause, Duration.ZERO, false, usage, "");
+    }
+  }
+}

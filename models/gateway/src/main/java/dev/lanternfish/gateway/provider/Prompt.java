@@ -1,0 +1,39 @@
+package dev.lanternfish.gateway.provider;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.http.Reply;
+import java.util.List;
+
+/**
+ * All of a request but the rows' texts. Several rows make a batch of embeddings or a packed chat
+ * request. Sizes take the number of rows and the bytes of their texts together.
+ */
+public interface Prompt {
+  /** Reads the reply to one request. It holds no text and never throws. */
+  interface Decoder {
+    Outcome decode(Reply reply);
+  }
+
+  record Encoded(Post post, Decoder decoder) {}
+
+  Model model();
+
+  Question question();
+
+  /** The prompt's tokens as gateways estimate them on arrival: one for four bytes. */
+  long inputTokens(int rows, long textBytes);
+
+  /** What no tokenizer's count of the prompt exceeds. */
+  long mostInputTokens(int rows, long textBytes);
+
+  /** The most tokens that the reply may need. It grows once the model is seen to reason. */
+  int fullCap(int rows, long textBytes);
+
+  /**
+   * @param texts UTF-8
+   * @param cap the most tokens that this reply may hold
+   */
+  Encoded encode(List<byte[]> texts, int cap);
+}

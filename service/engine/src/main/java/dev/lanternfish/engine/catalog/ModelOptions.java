@@ -1,0 +1,141 @@
+package dev.lanternfish.engine.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.engine.settings.Options;
+import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.gateway.Providers;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Turns the options of CREATE MODEL into a model. */
+final class ModelOptions {
+  private static final Duration DEFAULT_CACHE_TTL = Duration.ofDays(30);
+  private static final int MAX_PACK_ROWS = 100;
+  private static final int MAX_TEMPERATURE = 2;
+  private static final List<String> CHAT_ONLY =
+      List.of(
+          "temperature",
+          "max_output_tokens",
+          "pack_rows",
+          "structured_output",
+          "system_message",
+          "reuse_answers");
+
+  private ModelOptions() {}
+
+  static Model parse(ModelEntry entry, Draft catalog) {
+    var given = new Options("model", entry.options());
+    Function<String, Gateway> gateways = name -> catalog.require(Keyspace.GATEWAYS, name);
+    Gateway gateway = given.required("gateway", gateways);
+    Model.Kind kind = constant(given, "kind", Model.Kind.CHAT);
+    Double temperature =
+        given
+            .optional("temperature", ModelOptions::temperature)
+            .orElse(Optional.of(0.0))
+            .orElse(null);
+    int cap = given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0);
+    var model =
+        new Model(
+            entry.name(),
+            gateway,
+            given.optional("fallback_gateway", gateways).orElse(null),
+            kind,
+            given.optional("name", ModelOptions::remoteName).orElse(entry.name()),
+            prices(given),
+            temperature,
+            given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
+            cap,
+            given.optional("pack_rows", upTo(MAX_PACK_ROWS)).orElse(1),
+            constant(given, "structured_output", Model.StructuredOutput.SCHEMA),
+            given.optional("system_message", Quantities::flag).orElse(true),
+            given
+                .optional("reuse_answers", Quantities::flag)
+                .orElse(temperature == null || temperature == 0),
+            constant(given, "share_answers", Model.Sharing.ALL),
+            given
+                .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
+                .orElse(DEFAULT_CACHE_TTL),
+            entry.cacheGeneration(),
+            new Model.Origin(gateway.url().toString(), cap));
+    given.rejectUnknown();
+    for (String option : CHAT_ONLY) {
+      if (kind == Model.Kind.EMBEDDING && entry.options().containsKey(option)) {
+        throw invalid("the option \"" + option + "\" does not apply to an embedding model");
+      }
+    }
+    if (gateway.equals(model.fallback())) {
+      throw invalid("a model's fallback_gateway must differ from its gateway");
+    }
+    return model;
+  }
+
+  private static Model.Prices prices(Options given) {
+    double input = given.optional("input_price", Quantities::amount).orElse(0.0);
+    return new Model.Prices(
+        input,
+        given.optional("cached_input_price", Quantities::amount).orElse(input),
+        given.optional("output_price", Quantities::amount).orElse(0.0));
+  }
+
+  private static <E extends Enum<E>> E constant(Options given, String name, E otherwise) {
+    return given
+        .optional(name, value -> Quantities.constant(value, otherwise.getDeclaringClass()))
+        .orElse(otherwise);
+  }
+
+  private static String remoteName(String value) {
+    checkArgument(!value.isBlank(), "expected the gateway's name for the model");
+    return value;
+  }
+
+  private static Optional<Double> temperature(String value) {
+    if (value.equalsIgnoreCase("unset")) {
+      return Optional.empty();
+    }
+    double temperature = Quantities.amount(value);
+    checkArgument(
+        temperature <= MAX_TEMPERATURE,
+        "expected a number from 0 to %s, or 'unset'",
+        MAX_TEMPERATURE);
+    return Optional.of(temperature);
+  }
+
+  /** In one spelling, since the parameters are part of each answer's key. */
+  private static String parameters(String value) {
+    try {
+      JsonNode fields =
+          Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(value);
+      checkArgument(fields.isObject(), "expected a JSON object");
+      for (String field : (Iterable<String>) fields::fieldNames) {
+        checkArgument(!Providers.create().reserves(field), "requests set \"%s\" themselves", field);
+      }
+      return Json.MAPPER
+          .writer()
+          .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+          .writeValueAsString(fields);
+    } catch (JsonProcessingException _) {
+      throw new IllegalArgumentException("expected a JSON object");
+    }
+  }
+
+  private static Function<String, Integer> upTo(int max) {
+    return value -> (int) Quantities.integer(value, 1, max);
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}
