@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      InitCommand.class,
       NodeCommand.class,
       AdminPasswordCommand.class,
       FakeModelCommand.class,

@@ -1,5 +1,6 @@
 package dev.lanternfish.cli;
 
+import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,11 +32,7 @@ final class NodeCommand extends ServerCommand {
   @Option(names = "--role", required = true, description = "coordinator or worker.")
   Member.Role role;
 
-  @Option(names = "--store", required = true, description = "A directory or s3://bucket/prefix.")
-  String store;
-
-  @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
-  @Nullable URI s3Endpoint;
+  @Mixin final StoreOptions store = new StoreOptions();
 
   @Option(
       names = "--dir",
@@ -116,7 +113,7 @@ final class NodeCommand extends ServerCommand {
     return new NodeConfig(
         requireNonNullElse(name, defaultName),
         role,
-        new NodeConfig.Store(store, s3Endpoint),
+        store.config(),
         dir,
         new NodeConfig.Addresses(listen, host, port, sqlPort, httpPort),
         memory,

@@ -1,5 +1,7 @@
 package dev.lanternfish.server;
 
+import dev.lanternfish.engine.catalog.Upgrade;
+import dev.lanternfish.store.catalog.Catalogs;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.cluster.ControlPlane;
@@ -94,7 +96,10 @@ public final class Node implements AutoCloseable {
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
     S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
     ObjectStore store = own(ObjectStores.open(config.store().location(), s3));
-    Catalog catalog = new Catalog(store);
+    Catalog catalog =
+        sql == null
+            ? Catalogs.open(store, Upgrade.of(store))
+            : Catalogs.openAndUpgrade(store, Upgrade.of(store));
     Storage storage = own(new Storage(store, s3));
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 
@@ -131,7 +136,6 @@ public final class Node implements AutoCloseable {
     if (sql == null) {
       join();
     } else {
-      RacingCheck.verify(store);
       Coordinator coordinator =
           own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
       join();

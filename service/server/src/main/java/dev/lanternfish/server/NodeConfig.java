@@ -1,5 +1,9 @@
 package dev.lanternfish.server;
 
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.ObjectStore;
+import java.util.Map;
 import dev.lanternfish.cluster.Member;
 import java.net.URI;
 import java.nio.file.Path;
@@ -19,7 +23,11 @@ public record NodeConfig(
   public record Certificate(Path chain, Path key) {}
 
   /** A directory or {@code s3://bucket/prefix}. */
-  public record Store(String location, @Nullable URI s3Endpoint) {}
+  public record Store(String location, @Nullable URI s3Endpoint) {
+    public ObjectStore open(Map<String, String> environment) {
+      return ObjectStores.open(location, new S3Settings(s3Endpoint, environment));
+    }
+  }
 
   /** A port of 0 takes any that is free. */
   public record Addresses(

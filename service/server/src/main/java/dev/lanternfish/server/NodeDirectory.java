@@ -1,5 +1,6 @@
 package dev.lanternfish.server;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -15,6 +16,8 @@ final class NodeDirectory implements AutoCloseable {
 
   NodeDirectory(Path root) throws IOException {
     this.root = Files.createDirectories(root);
+    // Answers and spilled rows are kept here.
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {

@@ -1,5 +1,11 @@
 package dev.lanternfish.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -34,6 +40,12 @@ import java.util.function.Predicate;
  * <p>No FileChannel is used, since an interrupt would close it halfway through a commit.
  */
 public final class DirectoryStore implements ObjectStore {
+  /** Nothing for others, whatever the umask. The group is how another engine is let in. */
+  static final FileAttribute<?> FILE_MODE = mode("rw-rw----");
+
+  static final FileAttribute<?> FOLDER_MODE = mode("rwxrwx---");
+
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
 
   private final Path root;
   private final Cache<Path, Boolean> durableDirectories =
@@ -47,6 +59,17 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public String uri(String key) {
     return "file://" + root + (root.getNameCount() == 0 ? "" : "/") + key;
+  }
+
+  /** Nodes may reach one directory by different links. */
+  @Override
+  public boolean isAt(String location) {
+    try {
+      return location.startsWith("file://")
+          && Files.isSameFile(root, Path.of(location.substring("file://".length())));
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override
@@ -64,6 +87,48 @@ public final class DirectoryStore implements ObjectStore {
       return Optional.empty();
     } catch (IOException e) {
       throw failure("read", path, e);
+    }
+  }
+
+  /** NFS remembers that a name was missing until its folder is opened again. */
+  @Override
+  public <T> T require(String key, Supplier<Optional<T>> read) {
+    return read.get()
+        .or(
+            () -> {
+              reopen(parent(path(key)));
+              return read.get();
+            })
+        .orElseThrow(() -> StoreException.missing(uri(key)));
+  }
+
+  private void reopen(Path folder) {
+    if (folder.startsWith(root) && !folder.equals(root)) {
+      reopen(parent(folder));
+    }
+    try {
+      Files.newDirectoryStream(folder).close();
+    } catch (IOException e) {
+      LOG.debug("Could not open {}", folder, e);
+    }
+  }
+
+  @Override
+  public Optional<Cell> cell(String key) {
+    return new DirectoryCell(path(key)).read();
+  }
+
+  @Override
+  public boolean swap(String key, @Nullable Cell expected, String value) {
+    Path folder = path(key);
+    try {
+      if (expected != null) {
+        return new DirectoryCell(folder).replace(expected, value);
+      }
+      createDurably(parent(folder));
+      return new DirectoryCell(folder).create(value);
+    } catch (IOException e) {
+      throw failure("write", folder, e);
     }
   }
 
@@ -155,7 +220,11 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void delete(String key) {
     try {
-      Files.deleteIfExists(path(key));
+      if (Files.isDirectory(path(key))) {
+        new DirectoryCell(path(key)).delete();
+      } else {
+        Files.deleteIfExists(path(key));
+      }
     } catch (IOException e) {
       throw failure("delete", path(key), e);
     }
@@ -202,6 +271,19 @@ public final class DirectoryStore implements ObjectStore {
     try (var channel = AsynchronousFileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }
+  }
+
+  /** Makes a name durable that is already visible, so a failure leaves the write in doubt. */
+  static void syncName(Path path) {
+    try {
+      sync(parent(path));
+    } catch (IOException e) {
+      throw StoreException.unclear("could not sync \"" + path + "\": " + e.getMessage(), e);
+    }
+  }
+
+  private static FileAttribute<?> mode(String permissions) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
   }
 
   static StoreException failure(String verb, Path path, IOException cause) {
@@ -261,7 +343,7 @@ public final class DirectoryStore implements ObjectStore {
         && (!Files.isDirectory(directory)
             || (directory.startsWith(root) && !directory.equals(root)))) {
       createDurably(parent(directory));
-      Files.createDirectories(directory);
+      Files.createDirectories(directory, FOLDER_MODE);
       sync(parent(directory));
     }
     durableDirectories.put(directory, true);

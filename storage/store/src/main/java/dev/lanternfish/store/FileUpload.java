@@ -30,7 +30,7 @@ final class FileUpload extends ObjectStore.Upload {
   FileUpload(Path target) throws IOException {
     this.target = target;
     temporary = Path.of(target + UNFINISHED + UUID.randomUUID());
-    out = new FileOutputStream(temporary.toFile());
+    out = new FileOutputStream(Files.createFile(temporary, DirectoryStore.FILE_MODE).toFile());
   }
 
   @Override
@@ -57,11 +57,7 @@ final class FileUpload extends ObjectStore.Upload {
     } catch (IOException e) {
       throw failure("write", target, e);
     }
-    try {
-      sync(parent(target));
-    } catch (IOException e) {
-      throw StoreException.unclear("could not sync \"" + target + "\": " + e.getMessage(), e);
-    }
+    DirectoryStore.syncName(target);
     return named;
   }
 

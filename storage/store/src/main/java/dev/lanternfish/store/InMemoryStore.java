@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -50,6 +52,25 @@ public class InMemoryStore implements ObjectStore {
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
     return objects.putIfAbsent(key, new Stored(content.clone(), clock.instant())) == null;
+  }
+
+  @Override
+  public Optional<Cell> cell(String key) {
+    return Optional.ofNullable(objects.get(key))
+        .map(stored -> new String(stored.content(), US_ASCII))
+        .map(value -> new Cell(value, value));
+  }
+
+  @Override
+  public boolean swap(String key, @Nullable Cell expected, String value) {
+    Stored next = new Stored(value.getBytes(US_ASCII), clock.instant());
+    if (expected == null) {
+      return objects.putIfAbsent(key, next) == null;
+    }
+    Stored now = objects.get(key);
+    return now != null
+        && new String(now.content(), US_ASCII).equals(expected.tag())
+        && objects.replace(key, now, next);
   }
 
   @Override

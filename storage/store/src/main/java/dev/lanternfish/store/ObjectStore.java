@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
@@ -15,7 +17,17 @@ public interface ObjectStore extends AutoCloseable {
   /** The name by which other programs find a key. */
   String uri(String key);
 
+  /** Whether this is the store whose {@code uri("")} once gave the location. */
+  default boolean isAt(String location) {
+    return uri("").equals(location);
+  }
+
   Optional<byte[]> get(String key);
+
+  /** Repeats a read of an object that must exist, for as long as the store may wrongly deny it. */
+  default <T> T require(String key, Supplier<Optional<T>> read) {
+    return read.get().orElseThrow(() -> StoreException.missing(uri(key)));
+  }
 
   Optional<Listed> stat(String key);
 
@@ -30,10 +42,21 @@ public interface ObjectStore extends AutoCloseable {
    */
   boolean putIfAbsent(String key, byte[] content);
 
+  /** Reads a key that only {@link #swap} writes. */
+  Optional<Cell> cell(String key);
+
+  /**
+   * Sets a cell if it is still as it was read or, given null, if there is none.
+   *
+   * @param value up to 200 letters, digits and hyphens, and never one that the cell had before
+   * @return false if the cell has changed, maybe by this very request if its reply was lost
+   */
+  boolean swap(String key, @Nullable Cell expected, String value);
+
   /** The objects whose keys start with the prefix, at any depth, in key order. */
   List<Listed> list(String prefix);
 
-  /** Removes an object, if there is one. */
+  /** Removes an object or a cell, if there is one. */
   void delete(String key);
 
   /** Opens an object for reads at any position. A missing one fails here or at the first read. */
@@ -52,6 +75,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** An object's key, size in bytes, and time of writing by the store's clock. */
   record Listed(String key, long size, Instant modified) {}
+
+  /** A short text that is replaced by compare-and-swap, and the store's mark of its version. */
+  record Cell(String value, String tag) {}
 
   interface Reader extends AutoCloseable {
     void readFully(long position, byte[] buffer, int offset, int length);

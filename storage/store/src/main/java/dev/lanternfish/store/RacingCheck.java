@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * ignores the condition or checks before it writes; a rare double win can still pass.
  */
 public final class RacingCheck {
+  public static final String FOLDER = "checks/";
   private static final int KEYS = 8;
   static final int RACERS = 4;
 
@@ -27,20 +28,28 @@ public final class RacingCheck {
 
   /** Run by each coordinator as it starts, which may be while the store is still coming up. */
   public static void verify(ObjectStore store) {
-    for (Patience patience = new Patience(Sleeper.SYSTEM); ; patience.pause()) {
-      try {
-        verifyOnce(store);
-        return;
-      } catch (StoreException e) {
-        if (!e.isUnclear() || patience.isSpent()) {
-          throw e;
-        }
-      }
+    Patience.untilAnswered(
+        () -> {
+          String prefix = FOLDER + UUID.randomUUID() + "-";
+          verifyPutIfAbsent(store, prefix);
+          verifySwap(store, prefix + "cell");
+          return true;
+        });
+  }
+
+  private static void verifySwap(ObjectStore store, String key) {
+    store.swap(key, null, "first");
+    ObjectStore.Cell first = store.require(key, () -> store.cell(key));
+    store.swap(key, first, "second");
+    store.swap(key, first, "stale");
+    String stored = store.require(key, () -> store.cell(key)).value();
+    store.delete(key);
+    if (!stored.equals("second")) {
+      throw unsafe(store, "it does not honour If-Match on a PUT");
     }
   }
 
-  private static void verifyOnce(ObjectStore store) {
-    String prefix = "checks/" + UUID.randomUUID() + "-";
+  private static void verifyPutIfAbsent(ObjectStore store, String prefix) {
     try (ExecutorService threads = Executors.newFixedThreadPool(KEYS * RACERS)) {
       IntStream.range(0, KEYS)
           .mapToObj(key -> race(store, prefix + key, threads))

@@ -1,5 +1,12 @@
 package dev.lanternfish.store;
 
+import dev.lanternfish.store.catalog.Sleeper;
+import dev.lanternfish.store.catalog.Patience;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import java.util.function.Consumer;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import dev.lanternfish.core.SqlState;
@@ -30,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3Store implements ObjectStore {
+  private static final Duration DENIAL_LIMIT = Duration.ofSeconds(20);
   private static final int ATTEMPTS = 6;
   private static final int CONNECTIONS = 128;
   private static final int PRECONDITION_FAILED = 412;
@@ -115,13 +123,42 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
+    return putIf(key, content, put -> put.ifNoneMatch("*"));
+  }
+
+  /** MinIO denies having objects while one of its nodes restarts; 12 s of that has been seen. */
+  @Override
+  public <T> T require(String key, Supplier<Optional<T>> read) {
+    for (Patience patience = new Patience(Sleeper.SYSTEM, DENIAL_LIMIT); ; patience.pause()) {
+      Optional<T> found = read.get();
+      if (found.isPresent() || patience.isSpent() || Thread.currentThread().isInterrupted()) {
+        return found.orElseThrow(() -> StoreException.missing(uri(key)));
+      }
+    }
+  }
+
+  @Override
+  public Optional<Cell> cell(String key) {
+    return ifPresent(key, () -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)))
+        .map(found -> new Cell(new String(found.asByteArray(), US_ASCII), found.response().eTag()));
+  }
+
+  @Override
+  public boolean swap(String key, @Nullable Cell expected, String value) {
+    byte[] content = value.getBytes(US_ASCII);
+    return expected == null
+        ? putIfAbsent(key, content)
+        : putIf(key, content, put -> put.ifMatch(expected.tag()));
+  }
+
+  private boolean putIf(String key, byte[] content, Consumer<PutObjectRequest.Builder> condition) {
     try {
       // MinIO ends the connection after a 412 without saying so, which would leave it in the pool.
       client.putObject(
           put ->
               put.bucket(bucket)
                   .key(prefix + key)
-                  .ifNoneMatch("*")
+                  .applyMutation(condition)
                   .overrideConfiguration(request -> request.putHeader("Connection", "close")),
           RequestBody.fromBytes(content));
       return true;
@@ -144,6 +181,8 @@ public final class S3Store implements ObjectStore {
                 .contents()
                 .stream()
                 .map(found -> new Listed(relative(found.key()), found.size(), found.lastModified()))
+                // Directory buckets list in no order.
+                .sorted(Comparator.comparing(Listed::key))
                 .toList());
   }
 

@@ -28,6 +28,14 @@ public final class StoreException extends SqlException {
     return refused(SqlState.UNDEFINED_FILE, "file \"" + uri + "\" does not exist", null);
   }
 
+  public static StoreException damaged(String uri, @Nullable Throwable cause) {
+    return refused(SqlState.DATA_CORRUPTED, "file \"" + uri + "\" is damaged", cause);
+  }
+
+  public static boolean isUnclear(RuntimeException failure) {
+    return failure instanceof StoreException store && store.isUnclear();
+  }
+
   static StoreException full(String uri, Throwable cause) {
     return refused(
         SqlState.DISK_FULL, "could not write \"" + uri + "\": the store's disk is full", cause);

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,26 @@ public final class WatchedStore implements ObjectStore {
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
     return ask(() -> store.putIfAbsent(key, content));
+  }
+
+  @Override
+  public boolean isAt(String location) {
+    return store.isAt(location);
+  }
+
+  @Override
+  public <T> T require(String key, Supplier<Optional<T>> read) {
+    return store.require(key, read);
+  }
+
+  @Override
+  public Optional<Cell> cell(String key) {
+    return ask(() -> store.cell(key));
+  }
+
+  @Override
+  public boolean swap(String key, @Nullable Cell expected, String value) {
+    return ask(() -> store.swap(key, expected, value));
   }
 
   @Override

@@ -21,7 +21,8 @@ public final class Minio implements AutoCloseable {
           "AWS_SECRET_ACCESS_KEY",
           "testsecret123",
           "AWS_REGION",
-          "us-east-1");
+          "us-east-1",
+"AWS_EC2_METADATA_DISABLED", "true");
 
   private final URI endpoint;
   private final Process process;

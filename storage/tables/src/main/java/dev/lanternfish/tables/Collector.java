@@ -82,7 +82,7 @@ final class Collector {
         store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).filter(garbage).toList();
     keys.forEach(store::delete);
     store.discardUploads(FileNames.ROOT, garbage);
-    catalog.deleteBookmarksBefore(horizon);
+    catalog.deleteBookmarks(version -> version < horizon);
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
     return keys.size();
   }

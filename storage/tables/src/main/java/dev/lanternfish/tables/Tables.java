@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
@@ -20,6 +23,15 @@ public final class Tables {
     this.storage = storage;
     this.catalog = catalog;
     this.collector = new Collector(this, catalog);
+  }
+
+  /** A catalog of format 1 did not record its store's location, but its tables name it. */
+  public static void requireOwnFiles(CatalogSnapshot catalog, ObjectStore store) {
+    TableEntry.all(catalog).stream()
+        .map(TableEntry::metadataLocation)
+        .map(file -> file.substring(0, file.lastIndexOf("/" + FileNames.ROOT) + 1))
+        .distinct()
+        .forEach(location -> Catalogs.requireAt(store, location));
   }
 
   /** Starts a transaction that sees every commit acknowledged so far. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.simulation;
 
+import org.jspecify.annotations.Nullable;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -89,6 +90,16 @@ final class Store {
       @Override
       public void put(String key, byte[] content) {
         request(node, () -> run(() -> truth.put(key, content)));
+      }
+
+      @Override
+      public Optional<Cell> cell(String key) {
+        return request(node, () -> truth.cell(key));
+      }
+
+      @Override
+      public boolean swap(String key, @Nullable Cell expected, String value) {
+        return request(node, () -> truth.swap(key, expected, value));
       }
 
       @Override

@@ -1,5 +1,8 @@
 package dev.lanternfish.cli.local;
 
+import dev.lanternfish.server.NodeConfig;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.ObjectStore;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -74,6 +77,9 @@ public final class LocalCluster {
       Optional<Saved> before = read();
       if (before.isPresent()) {
         checkChange(before.get().shape, shape);
+      }
+      if (!wasServed()) {
+        initStore(shape.store());
       }
       Saved saved =
           new Saved(
@@ -165,6 +171,14 @@ public final class LocalCluster {
   public Connection connect(int coordinator) throws IOException, SQLException {
     return DriverManager.getConnection(
         jdbcUrl(coordinator), Bootstrap.ADMINISTRATOR, saved().adminPassword);
+  }
+
+  private void initStore(NodeConfig.Store location) {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.putAll(nodeEnvironment);
+    try (ObjectStore store = location.open(environment)) {
+      Catalogs.init(store);
+    }
   }
 
   private void checkChange(ClusterShape from, ClusterShape to) throws IOException {

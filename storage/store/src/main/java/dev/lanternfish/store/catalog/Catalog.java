@@ -1,12 +1,13 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.function.Supplier;
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
-import dev.lanternfish.store.catalog.CatalogLog.Entry;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Instant;
 import java.util.List;
@@ -33,9 +34,11 @@ public final class Catalog {
   static final int CHECKPOINT_INTERVAL = 100;
   private static final int MAX_BATCH = 64;
 
+  private final ObjectStore store;
   private final CatalogLog log;
+  private final LogReader reader;
   private final Sleeper sleeper;
-  private final AtomicReference<CatalogSnapshot> newest;
+  private final Migration migration;
   private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
   private final ReentrantLock writing = new ReentrantLock();
 
@@ -45,53 +48,69 @@ public final class Catalog {
   /** Whether the thread that holds the writing lock is owed an interrupt. */
   private boolean interrupted;
 
-  /** Reads the newest checkpoint. An empty store is an empty catalog. */
-  public Catalog(ObjectStore store, Sleeper sleeper) {
+  /** Reads the newest checkpoint. An empty store is an empty catalog; see {@link Catalogs}. */
+  public Catalog(ObjectStore store, Sleeper sleeper, Migration migration) {
+    this.store = store;
     this.log = new CatalogLog(store);
+    this.reader = new LogReader(store, log);
     this.sleeper = sleeper;
-    this.newest = new AtomicReference<>(log.newestCheckpoint());
+    this.migration = migration;
+  }
+
+  public Catalog(ObjectStore store, Sleeper sleeper) {
+    this(store, sleeper, Migration.NONE);
   }
 
   public Catalog(ObjectStore store) {
     this(store, Sleeper.SYSTEM);
   }
 
-  /** The catalog with every commit acknowledged so far, by any process. Costs one read or more. */
+  /** Of a catalog that {@link Catalogs} has opened. */
+  public StoreIdentity identity() {
+    return StoreIdentity.of(cached()).orElseThrow();
+  }
+
+  /** The catalog with every commit acknowledged so far, by any process. Costs two reads or more. */
   public CatalogSnapshot snapshot() {
-    CatalogSnapshot current = cached();
-    while (true) {
-      long number = current.version() + 1;
-      Optional<Entry> next = log.read(number);
-      if (next.isPresent()) {
-        current = advance(next.get().applyTo(current));
-      } else if (number == undecided) {
-        // Our lost entry could still land after this read had missed it. Take its number first.
-        current = advance(decide(number, Entry.of(current, Change.NONE)).applyTo(current));
-      } else {
-        return current;
-      }
+    CatalogSnapshot current = reader.catchUp();
+    long number = current.version() + 1;
+    if (number != undecided) {
+      return current;
     }
+    // Our lost entry could still land after this read had missed it. Take its number first.
+    decide(number, Entry.of(current, Change.NONE));
+    return reader.catchUp();
   }
 
   /** The newest version that this process has seen, without asking the store. */
   public CatalogSnapshot cached() {
-    return requireNonNull(newest.get());
+    return reader.cached();
   }
 
-  /** Stores a whole copy of a version, so that {@link #snapshotAt} finds it in one read. */
+  /** Stores a whole copy of a version, which {@link #snapshotAt} finds even after pruning. */
   public void bookmark(long version) {
     log.bookmark(walkBackTo(version));
   }
 
-  public void deleteBookmarksBefore(long version) {
-    log.deleteBookmarksBefore(version);
+  public void deleteBookmarks(LongPredicate versions) {
+    log.deleteBookmarks(versions);
   }
 
   /**
-   * The catalog at an earlier version. Without a bookmark, it costs a read for each commit since.
+   * The catalog at an earlier version, in today's format. Without a bookmark, it costs a read for
+   * each commit since.
    */
   public CatalogSnapshot snapshotAt(long version) {
-    return log.bookmarked(version).orElseGet(() -> walkBackTo(version));
+    CatalogSnapshot old =
+        log.bookmarked(version)
+            .orElseGet(
+                () -> version < reader.floor() ? log.requireBookmark(version) : walkBackTo(version));
+    if (StoreIdentity.of(old).isPresent()) {
+      return old;
+    }
+    CatalogSnapshot named =
+        old.with(StoreIdentity.of(cached()).map(StoreIdentity::put).orElse(Change.NONE));
+    return named.with(migration.changeOf(named));
   }
 
   private CatalogSnapshot walkBackTo(long version) {
@@ -102,13 +121,13 @@ public final class Catalog {
     return current;
   }
 
-  /** The version that was the newest at a time, by the store's clock. */
+  /** The version that was the newest at a time, by the store's clock, or else the oldest kept. */
   public long versionAt(Instant time) {
-    long low = CatalogSnapshot.ABSENT;
     long high = snapshot().version();
+    long low = reader.floor();
     while (low < high) {
       long middle = high - (high - low) / 2;
-      if (log.writtenAt(middle).orElseThrow(() -> unreadable(middle)).isAfter(time)) {
+      if (log.writtenAt(middle).isAfter(time)) {
         high = middle - 1;
       } else {
         low = middle;
@@ -117,11 +136,19 @@ public final class Catalog {
     return low;
   }
 
-  /** The version before this one. */
+  /** The version before this one, which must not have been pruned. */
   public CatalogSnapshot before(CatalogSnapshot snapshot) {
-    return log.read(snapshot.version())
-        .orElseThrow(() -> unreadable(snapshot.version()))
-        .undoFrom(snapshot);
+    return log.lastEntryOf(snapshot).undoFrom(snapshot);
+  }
+
+  /** Deletes the entries that are needed neither to start a node nor to go back to a version. */
+  public void pruneBefore(long version) {
+    long floor = Math.min(version, log.oldestCheckpoint());
+    Head head = reader.head();
+    while (head.floor() < floor && !head.raise(store, head.version(), floor)) {
+      head = reader.head();
+    }
+    log.deleteUpTo(floor, StoreIdentity.recordedAt(cached()));
   }
 
   /**
@@ -170,7 +197,7 @@ public final class Catalog {
   private CatalogSnapshot commitUntilWon(List<Request> batch) {
     Patience patience = batch.getFirst().patience;
     while (true) {
-      CatalogSnapshot base = snapshot(patience);
+      CatalogSnapshot base = untilAnswered(patience, this::snapshot);
       Change combined = Change.NONE;
       for (Request request : batch) {
         combined = combined.and(request.propose(base.with(combined)));
@@ -178,10 +205,12 @@ public final class Catalog {
       if (combined.isEmpty()) {
         return base;
       }
+      if (base.lastEntry() == null) {
+        untilAnswered(patience, () -> Head.create(store, base.version()));
+      }
       Entry entry = Entry.of(base, combined);
       Entry winner = decide(base.version() + 1, entry);
-      CatalogSnapshot result = winner.applyTo(base);
-      advance(result);
+      CatalogSnapshot result = confirm(base, winner);
       if (winner.id().equals(entry.id())) {
         Metrics.counter("lanternfish.catalog.entries").increment();
         checkpointIfDue(result);
@@ -198,10 +227,33 @@ public final class Catalog {
     }
   }
 
-  private CatalogSnapshot snapshot(Patience patience) {
+  /**
+   * A number under the floor proves nothing: its first winner may have been this very entry, or
+   * another. So the commit is never made again.
+   */
+  private CatalogSnapshot confirm(CatalogSnapshot base, Entry winner) {
+    try {
+      CatalogSnapshot result = log.apply(winner, base);
+      if (untilAnswered(new Patience(sleeper), () -> reader.confirm(result))) {
+        return result;
+      }
+    } catch (SqlException e) {
+      throw unknownOutcome(e.getMessage(), e);
+    }
+    throw unknownOutcome("its coordinator was paused for longer than the log is kept", null);
+  }
+
+  private static SqlException unknownOutcome(@Nullable String reason, @Nullable Throwable cause) {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the commit may or may not have happened: " + reason,
+        cause);
+  }
+
+  private <T> T untilAnswered(Patience patience, Supplier<T> request) {
     while (true) {
       try {
-        return snapshot();
+        return request.get();
       } catch (StoreException e) {
         if (!e.isUnclear() || patience.isSpent()) {
           throw e;
@@ -236,10 +288,7 @@ public final class Catalog {
       }
       if (patience.isSpent()) {
         undecided = number;
-        throw new SqlException(
-            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-            "the commit may or may not have happened: " + failure.getMessage(),
-            failure);
+        throw unknownOutcome(failure.getMessage(), failure);
       }
       pause(patience);
     }
@@ -249,10 +298,6 @@ public final class Catalog {
   private void pause(Patience patience) {
     interrupted |= Thread.interrupted();
     patience.pause();
-  }
-
-  private CatalogSnapshot advance(CatalogSnapshot seen) {
-    return newest.accumulateAndGet(seen, (a, b) -> a.version() >= b.version() ? a : b);
   }
 
   private void checkpointIfDue(CatalogSnapshot snapshot) {
@@ -287,7 +332,9 @@ public final class Catalog {
     Change propose(CatalogSnapshot current) {
       refusal = null;
       try {
-        return update.apply(current);
+        Change change = update.apply(current);
+        SizeLimits.check(current, change);
+        return change;
       } catch (RuntimeException e) {
         refusal = e;
         return Change.NONE;

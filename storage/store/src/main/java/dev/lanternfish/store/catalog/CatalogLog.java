@@ -1,71 +1,41 @@
 package dev.lanternfish.store.catalog;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.lanternfish.core.Json;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * The catalog's stored form. Entries are never deleted, since a paused writer could win a deleted
- * number and believe that it had committed.
- */
+/** The catalog's files: entries, and whole copies of some versions. */
 final class CatalogLog {
-  private static final int FORMAT = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogLog.class);
   private static final String ENTRIES = "catalog/log/";
   private static final String CHECKPOINTS = "catalog/checkpoints/";
   private static final String BOOKMARKS = "catalog/bookmarks/";
+  private static final Pattern NUMBERED = Pattern.compile("00(\\d{18})\\.json");
   private static final int CHECKPOINTS_KEPT = 3;
 
-  /** One key's change. What it replaced is kept, so that earlier versions can be rebuilt. */
-  record Write(String key, @Nullable JsonNode value, @Nullable Versioned replaced) {}
+  /** Stands in for a pruned entry, and stops a node that knows only format 1. */
+  private static final byte[] BLANK = "{\"format\":2}".getBytes(US_ASCII);
 
-  /** The id tells a writer whether the entry under a number is its own. */
-  record Entry(int format, UUID id, List<Write> writes) {
-    static Entry of(CatalogSnapshot base, Change change) {
-      return new Entry(
-          FORMAT,
-          UUID.randomUUID(),
-          change.writes().entrySet().stream()
-              .map(
-                  write ->
-                      new Write(
-                          write.getKey(),
-                          write.getValue().orElse(null),
-                          base.entries().get(write.getKey())))
-              .toList());
-    }
-
-    CatalogSnapshot applyTo(CatalogSnapshot before) {
-      SortedMap<String, Optional<JsonNode>> values = new TreeMap<>();
-      for (Write write : writes) {
-        values.put(write.key(), Optional.ofNullable(write.value()).filter(json -> !json.isNull()));
-      }
-      return before.next(new Change(values));
-    }
-
-    CatalogSnapshot undoFrom(CatalogSnapshot after) {
-      SortedMap<String, Versioned> entries = new TreeMap<>(after.entries());
-      writes.forEach(write -> entries.compute(write.key(), (_, _) -> write.replaced()));
-      return new CatalogSnapshot(after.version() - 1, entries);
-    }
-  }
-
-  record Checkpoint(int format, long version, SortedMap<String, Versioned> entries) {
-    CatalogSnapshot snapshot() {
-      return new CatalogSnapshot(version, entries);
-    }
-  }
+  @JsonIgnoreProperties("format")
+  record Checkpoint(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {}
 
   private final ObjectStore store;
 
@@ -73,33 +43,83 @@ final class CatalogLog {
     this.store = store;
   }
 
-  Optional<Entry> read(long number) {
-    return read(key(ENTRIES, number), Entry.class);
+  static String entryKey(long number) {
+    return key(ENTRIES, number);
   }
 
-  Optional<Instant> writtenAt(long number) {
-    return store.stat(key(ENTRIES, number)).map(ObjectStore.Listed::modified);
+  Optional<Entry> read(long number) {
+    return read(entryKey(number), Entry.class);
+  }
+
+  /** An entry that is known to exist. */
+  Entry require(long number) {
+    String key = entryKey(number);
+    return Sealed.read(store.require(key, () -> store.get(key)), Entry.class, store.uri(key));
+  }
+
+  Entry lastEntryOf(CatalogSnapshot snapshot) {
+    Entry entry = require(snapshot.version());
+    if (snapshot.lastEntry() != null && !entry.id().equals(snapshot.lastEntry())) {
+      throw foreign(snapshot.version());
+    }
+    return entry;
+  }
+
+  CatalogSnapshot apply(Entry entry, CatalogSnapshot before) {
+    if (!entry.follows(before)) {
+      throw foreign(before.version() + 1);
+    }
+    return entry.applyTo(before);
+  }
+
+  private SqlException foreign(long number) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "\"%s\" and the entry beside it are from two different copies of the store"
+            .formatted(store.uri(entryKey(number))));
+  }
+
+  Instant writtenAt(long number) {
+    String key = entryKey(number);
+    return store.require(key, () -> store.stat(key)).modified();
   }
 
   boolean putIfAbsent(long number, Entry entry) {
-    return store.putIfAbsent(key(ENTRIES, number), Json.write(entry));
+    return store.putIfAbsent(entryKey(number), Sealed.write(entry));
   }
 
-  CatalogSnapshot newestCheckpoint() {
-    for (ObjectStore.Listed listed : store.list(CHECKPOINTS).reversed()) {
-      Optional<Checkpoint> found = read(listed.key(), Checkpoint.class);
-      if (found.isPresent()) {
-        return found.get().snapshot();
-      }
-    }
-    return CatalogSnapshot.EMPTY;
+  StoreException missing(long number) {
+    return StoreException.missing(store.uri(entryKey(number)));
+  }
+
+  long lastListed() {
+    List<Long> numbers = numbers(ENTRIES);
+    return numbers.isEmpty() ? CatalogSnapshot.ABSENT : numbers.getLast();
+  }
+
+  /** Passes over those that are damaged, since the log leads on from an older one too. */
+  Optional<CatalogSnapshot> newestCheckpoint() {
+    return numbers(CHECKPOINTS).reversed().stream()
+        .flatMap(number -> soundCheckpoint(number).stream())
+        .findFirst();
+  }
+
+  /** The log must be kept from here on. Until there are several, it is what they fall back on. */
+  long oldestCheckpoint() {
+    List<Long> sound =
+        numbers(CHECKPOINTS).stream().filter(n -> soundCheckpoint(n).isPresent()).toList();
+    return sound.size() < 2 ? CatalogSnapshot.ABSENT : sound.getFirst();
+  }
+
+  String checkpointFolder() {
+    return store.uri(CHECKPOINTS);
   }
 
   void checkpoint(CatalogSnapshot snapshot) {
     write(CHECKPOINTS, snapshot);
-    store.list(CHECKPOINTS).reversed().stream()
+    numbers(CHECKPOINTS).reversed().stream()
         .skip(CHECKPOINTS_KEPT)
-        .forEach(old -> store.delete(old.key()));
+        .forEach(old -> store.delete(key(CHECKPOINTS, old)));
   }
 
   void bookmark(CatalogSnapshot snapshot) {
@@ -107,43 +127,71 @@ final class CatalogLog {
   }
 
   Optional<CatalogSnapshot> bookmarked(long version) {
-    return read(key(BOOKMARKS, version), Checkpoint.class).map(Checkpoint::snapshot);
+    return whole(BOOKMARKS, version);
   }
 
-  void deleteBookmarksBefore(long version) {
-    store.list(BOOKMARKS).stream()
-        .map(ObjectStore.Listed::key)
-        .filter(key -> key.compareTo(key(BOOKMARKS, version)) < 0)
-        .forEach(store::delete);
+  CatalogSnapshot requireBookmark(long version) {
+    return store.require(key(BOOKMARKS, version), () -> bookmarked(version));
+  }
+
+  void deleteBookmarks(LongPredicate versions) {
+    numbers(BOOKMARKS).stream()
+        .filter(versions::test)
+        .forEach(version -> store.delete(key(BOOKMARKS, version)));
+  }
+
+  /** Leaves a blank for the first entry of each format. */
+  void deleteUpTo(long floor, long firstOfFormat) {
+    for (long number : numbers(ENTRIES)) {
+      if (number > floor) {
+        return;
+      } else if (number != 1 && number != firstOfFormat) {
+        store.delete(entryKey(number));
+      } else if (store.stat(entryKey(number)).filter(it -> it.size() == BLANK.length).isEmpty()) {
+        store.put(entryKey(number), BLANK);
+      }
+    }
+  }
+
+  private Optional<CatalogSnapshot> soundCheckpoint(long version) {
+    try {
+      return whole(CHECKPOINTS, version);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.warn("Passing over a checkpoint: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private Optional<CatalogSnapshot> whole(String folder, long version) {
+    return read(key(folder, version), Checkpoint.class)
+        .map(
+            copy -> {
+              if (copy.version() != version) {
+                throw StoreException.damaged(store.uri(key(folder, version)), null);
+              }
+              return new CatalogSnapshot(version, copy.lastEntry(), copy.entries());
+            });
   }
 
   private void write(String folder, CatalogSnapshot snapshot) {
     store.put(
         key(folder, snapshot.version()),
-        Json.write(new Checkpoint(FORMAT, snapshot.version(), snapshot.entries())));
+        Sealed.write(new Checkpoint(snapshot.version(), snapshot.lastEntry(), snapshot.entries())));
+  }
+
+  private List<Long> numbers(String folder) {
+    return store.list(folder).stream()
+        .map(file -> NUMBERED.matcher(file.key().substring(folder.length())))
+        .filter(Matcher::matches)
+        .map(name -> Long.parseLong(name.group(1)))
+        .toList();
   }
 
   private <T> Optional<T> read(String key, Class<T> type) {
-    return store.get(key).map(bytes -> parse(key, bytes, type));
-  }
-
-  private <T> T parse(String key, byte[] bytes, Class<T> type) {
-    try {
-      JsonNode json = Json.MAPPER.readTree(bytes);
-      int format = json.path("format").asInt();
-      if (format > FORMAT) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "%s has catalog format %d; this version of Lanternfish reads format %d"
-                .formatted(store.uri(key), format, FORMAT));
-      }
-      if (format < 1) {
-        throw new IOException("no format version");
-      }
-      return Json.MAPPER.treeToValue(json, type);
-    } catch (IOException e) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, store.uri(key) + " is damaged", e);
-    }
+    return store.get(key).map(bytes -> Sealed.read(bytes, type, store.uri(key)));
   }
 
   private static String key(String folder, long number) {

@@ -1,5 +1,9 @@
 package dev.lanternfish.store.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import java.util.Collections;
@@ -12,16 +16,44 @@ public final class CatalogSnapshot {
   /** The version of a key that does not exist, and of the empty catalog. */
   public static final long ABSENT = 0;
 
-  static final CatalogSnapshot EMPTY = new CatalogSnapshot(ABSENT, new TreeMap<>());
+  static final CatalogSnapshot EMPTY = new CatalogSnapshot(ABSENT, null, new TreeMap<>());
 
   /** A value and the number of the log entry that wrote it. */
-  record Versioned(long version, JsonNode value) {}
+  static final class Versioned {
+    @JsonProperty private final long version;
+    @JsonProperty private final JsonNode value;
+    private int bytes;
+
+    @JsonCreator
+    Versioned(@JsonProperty("version") long version, @JsonProperty("value") JsonNode value) {
+      this.version = version;
+      this.value = value;
+    }
+
+    long version() {
+      return version;
+    }
+
+    JsonNode value() {
+      return value;
+    }
+
+    /** The value's length as JSON. */
+    int bytes() {
+      if (bytes == 0) {
+        bytes = Json.write(value).length;
+      }
+      return bytes;
+    }
+  }
 
   private final long version;
+  private final @Nullable UUID lastEntry;
   private final SortedMap<String, Versioned> entries;
 
-  CatalogSnapshot(long version, SortedMap<String, Versioned> entries) {
+  CatalogSnapshot(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {
     this.version = version;
+    this.lastEntry = lastEntry;
     this.entries = entries;
   }
 
@@ -56,10 +88,10 @@ public final class CatalogSnapshot {
 
   /** How the catalog would look after a change: a transaction's view of its own writes. */
   public CatalogSnapshot with(Change change) {
-    return change.isEmpty() ? this : new CatalogSnapshot(version, next(change).entries);
+    return change.isEmpty() ? this : new CatalogSnapshot(version, lastEntry, next(change, null).entries);
   }
 
-  CatalogSnapshot next(Change change) {
+  CatalogSnapshot next(Change change, @Nullable UUID entry) {
     SortedMap<String, Versioned> next = new TreeMap<>(entries);
     change
         .writes()
@@ -68,10 +100,19 @@ public final class CatalogSnapshot {
                 value.ifPresentOrElse(
                     json -> next.put(key, new Versioned(version + 1, json)),
                     () -> next.remove(key)));
-    return new CatalogSnapshot(version + 1, next);
+    return new CatalogSnapshot(version + 1, entry, next);
   }
 
   SortedMap<String, Versioned> entries() {
     return Collections.unmodifiableSortedMap(entries);
+  }
+
+  /** The id of the last log entry included, unless that has format 1. */
+  @Nullable UUID lastEntry() {
+    return lastEntry;
+  }
+
+  long bytes() {
+    return entries.values().stream().mapToLong(Versioned::bytes).sum();
   }
 }

@@ -132,7 +132,7 @@ class CatalogTest {
   void aTakenNumberThatTheStoreDoesNotReturnIsNeverSkipped() {
     faults.addAll(Collections.<Fault>nCopies(1_000, _ -> false));
     assertCommitFails(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
-    assertThat(store.list("")).isEmpty();
+    assertThat(store.list("catalog/log/")).isEmpty();
   }
 
   @Test
@@ -184,7 +184,7 @@ class CatalogTest {
 
   @Test
   void aNewerFormatIsRefused() {
-    store.put("catalog/log/00000000000000000001.json", "{\"format\": 2}".getBytes(UTF_8));
+    store.put("catalog/log/00000000000000000001.json", "{\"format\": 3}".getBytes(UTF_8));
     assertCommitFails(SqlState.FEATURE_NOT_SUPPORTED);
   }
 
@@ -197,9 +197,9 @@ class CatalogTest {
     writer.bookmark(1);
     own.list("catalog/log/").forEach(entry -> own.delete(entry.key()));
 
-    writer.deleteBookmarksBefore(1);
+    writer.deleteBookmarks(version -> version < 1);
     assertThat(writer.snapshotAt(1).get("key", Integer.class)).contains(1);
-    writer.deleteBookmarksBefore(2);
+    writer.deleteBookmarks(version -> version < 2);
     assertThat(own.list("catalog/bookmarks/")).isEmpty();
   }
 }

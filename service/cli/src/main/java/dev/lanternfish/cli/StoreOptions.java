@@ -1,0 +1,24 @@
+package dev.lanternfish.cli;
+
+import dev.lanternfish.server.NodeConfig;
+import dev.lanternfish.store.ObjectStore;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which a command finds its store. */
+final class StoreOptions {
+  @Option(names = "--store", required = true, description = "A directory or s3://bucket/prefix.")
+  String location;
+
+  @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
+  @Nullable URI s3Endpoint;
+
+  NodeConfig.Store config() {
+    return new NodeConfig.Store(location, s3Endpoint);
+  }
+
+  ObjectStore open() {
+    return config().open(System.getenv());
+  }
+}

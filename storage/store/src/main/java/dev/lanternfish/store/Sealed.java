@@ -1,0 +1,72 @@
+package dev.lanternfish.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** A stored record: JSON of the form {@code {"format":2,"crc32c":"...","content":...}}. */
+public final class Sealed {
+  /** The version of everything in a store. */
+  public static final int FORMAT = 2;
+
+  private static final int HEADER_BYTES = header(new byte[0], 0, 0).length;
+  private static final ObjectMapper READER = Json.MAPPER.copy();
+
+  static {
+    // Jackson writes a string of any length, so it must read one too.
+    READER
+        .getFactory()
+        .setStreamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
+  }
+
+  private Sealed() {}
+
+  public static byte[] write(Object record) {
+    byte[] content = Json.write(record);
+    return Bytes.concat(header(content, 0, content.length), content, new byte[] {'}'});
+  }
+
+  /**
+   * Checks and parses a file. One of format 1 has no checksum, and is the record itself with a
+   * {@code format} among its fields.
+   *
+   * @throws SqlException XX001, naming the file, if it is damaged
+   */
+  public static <T> T read(byte[] file, Class<T> type, String uri) {
+    try {
+      int length = file.length - HEADER_BYTES - 1;
+      if (length > 0
+          && file[file.length - 1] == '}'
+          && Arrays.equals(
+              file, 0, HEADER_BYTES, header(file, HEADER_BYTES, length), 0, HEADER_BYTES)) {
+        return READER.readValue(file, HEADER_BYTES, length, type);
+      }
+      JsonNode json = READER.readTree(file);
+      int format = json.path("format").asInt();
+      if (format > FORMAT) {
+        throw SqlException.unsupported("format " + format + " of \"" + uri + "\"");
+      }
+      if (format != 1) {
+        throw StoreException.damaged(uri, null);
+      }
+      return READER.treeToValue(json, type);
+    } catch (IOException e) {
+      throw StoreException.damaged(uri, e);
+    }
+  }
+
+  private static byte[] header(byte[] content, int offset, int length) {
+    String checksum = Hashing.crc32c().hashBytes(content, offset, length).toString();
+    return ("{\"format\":" + FORMAT + ",\"crc32c\":\"" + checksum + "\",\"content\":")
+        .getBytes(US_ASCII);
+  }
+}

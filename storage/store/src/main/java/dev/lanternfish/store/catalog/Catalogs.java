@@ -1,0 +1,114 @@
+package dev.lanternfish.store.catalog;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.RacingCheck;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes stores, and opens only those that were made where they now are. */
+public final class Catalogs {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
+  private static final Duration UPGRADE_POLL = Duration.ofMillis(200);
+
+  private Catalogs() {}
+
+  /** Makes a store in an empty place. Returns false, with nothing changed, if one is there. */
+  public static boolean init(ObjectStore store) {
+    Catalog catalog = Patience.untilAnswered(() -> new Catalog(store));
+    if (Patience.untilAnswered(catalog::snapshot).version() != CatalogSnapshot.ABSENT) {
+      return false;
+    }
+    requireEmpty(store);
+    RacingCheck.verify(store);
+    StoreIdentity identity = newIdentity(store);
+    catalog.commit(newest -> StoreIdentity.of(newest).isEmpty() ? identity.put() : Change.NONE);
+    return catalog.identity().equals(identity);
+  }
+
+  /** Allows for what an init that was interrupted, or runs at the same time, has written. */
+  public static void requireEmpty(ObjectStore store) {
+    List<String> ours = List.of(RacingCheck.FOLDER, Head.KEY, CatalogLog.entryKey(1));
+    store.list("").stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> ours.stream().noneMatch(key::startsWith))
+        .findFirst()
+        .ifPresent(
+            key -> {
+              throw refusal(
+                  "a new store needs an empty place, but \"%s\" holds \"%s\"", store.uri(""), key);
+            });
+  }
+
+  /** For a coordinator, which upgrades a store of format 1. */
+  public static Catalog openAndUpgrade(ObjectStore store, Migration migration) {
+    Catalog catalog = openExisting(store, migration);
+    RacingCheck.verify(store);
+    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
+      // Format 1 has no head, so only a listing shows a hole in its log.
+      long last = new CatalogLog(store).lastListed();
+      long reached = catalog.snapshot().version();
+      if (reached < last) {
+        throw new CatalogLog(store).missing(reached + 1);
+      }
+      Change identity = newIdentity(store).put();
+      catalog.commit(
+          old ->
+              StoreIdentity.of(old).isPresent()
+                  ? Change.NONE
+                  : identity.and(migration.changeOf(old.with(identity))));
+      LOG.info("Upgraded the store from format 1");
+    }
+    return requireInPlace(catalog, store);
+  }
+
+  /** For a worker, which waits for the upgrade so that it cannot stop a cluster of older nodes. */
+  public static Catalog open(ObjectStore store, Migration migration) {
+    Catalog catalog = openExisting(store, migration);
+    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
+      LOG.info("The store has format 1; waiting for a coordinator of this release to upgrade it");
+      while (StoreIdentity.of(Patience.untilAnswered(catalog::snapshot)).isEmpty()) {
+        Sleeper.SYSTEM.sleep(UPGRADE_POLL);
+      }
+    }
+    return requireInPlace(catalog, store);
+  }
+
+  private static Catalog openExisting(ObjectStore store, Migration migration) {
+    Catalog catalog = Patience.untilAnswered(() -> new Catalog(store, Sleeper.SYSTEM, migration));
+    if (Patience.untilAnswered(catalog::snapshot).version() == CatalogSnapshot.ABSENT) {
+      throw refusal(
+          "there is no store at \"%s\": check the name, or make one with 'lanternfish init'",
+          store.uri(""));
+    }
+    return StoreIdentity.of(catalog.cached()).isEmpty() ? catalog : requireInPlace(catalog, store);
+  }
+
+  private static Catalog requireInPlace(Catalog catalog, ObjectStore store) {
+    requireAt(store, catalog.identity().location());
+    return catalog;
+  }
+
+  /** Refuses a copy, whose tables would still name the original's files. */
+  public static void requireAt(ObjectStore store, String location) {
+    if (!store.isAt(location)) {
+      throw refusal(
+          "\"%s\" is a copy of the store at \"%s\": make a store from it with 'lanternfish restore'",
+          store.uri(""), location);
+    }
+  }
+
+  private static StoreIdentity newIdentity(ObjectStore store) {
+    return new StoreIdentity(UUID.randomUUID(), store.uri(""));
+  }
+
+  @FormatMethod
+  private static SqlException refusal(String format, Object... arguments) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, format.formatted(arguments));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.lanternfish.store.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Follows the log. Entries count only once the {@link Head}, read after them, shows that they were
+ * not pruned, and has been raised over them. Thread-safe.
+ */
+final class LogReader {
+  private final ObjectStore store;
+  private final CatalogLog log;
+  private final AtomicReference<CatalogSnapshot> newest;
+
+  LogReader(ObjectStore store, CatalogLog log) {
+    this.store = store;
+    this.log = log;
+    newest = new AtomicReference<>(log.newestCheckpoint().orElse(CatalogSnapshot.EMPTY));
+  }
+
+  CatalogSnapshot cached() {
+    return requireNonNull(newest.get());
+  }
+
+  /** Returns a version with every commit that was acknowledged before the call. */
+  CatalogSnapshot catchUp() {
+    CatalogSnapshot start = cached();
+    try {
+      CatalogSnapshot end = readOn(start);
+      Optional<Head> head = end.lastEntry() == null ? Head.read(store) : Optional.of(head());
+      if (head.isEmpty()) {
+        // Format 1 has no head, and was never pruned.
+        return advance(end);
+      }
+      if (head.get().version() < start.version() && start.lastEntry() != null) {
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "\"%s\" has gone back to an older version: the store was replaced by a copy"
+                .formatted(store.uri(Head.KEY)));
+      }
+      if (head.get().floor() <= start.version()) {
+        boolean behind = end.version() < head.get().version();
+        while (end.version() < head.get().version()) {
+          end = log.apply(log.require(end.version() + 1), end);
+        }
+        if (confirm(start.version() + 1, end, behind ? head() : head.get())) {
+          return cached();
+        }
+      }
+    } catch (SqlException e) {
+      // What is wrong with a pruned entry does not matter.
+      if (StoreException.isUnclear(e) || floor() <= start.version()) {
+        throw e;
+      }
+    }
+    reloadCheckpoint();
+    return catchUp();
+  }
+
+  /** Takes up a version whose last entry was just won or read. False if that was pruned. */
+  boolean confirm(CatalogSnapshot next) {
+    return confirm(next.version(), next, head());
+  }
+
+  private boolean confirm(long firstRead, CatalogSnapshot end, Head seen) {
+    for (Head head = seen; head.floor() < firstRead; head = head()) {
+      if (head.version() >= end.version() || head.raise(store, end.version(), head.floor())) {
+        advance(end);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Head head() {
+    return store.require(Head.KEY, () -> Head.read(store));
+  }
+
+  long floor() {
+    return Head.read(store).map(Head::floor).orElse(CatalogSnapshot.ABSENT);
+  }
+
+  private CatalogSnapshot readOn(CatalogSnapshot start) {
+    for (CatalogSnapshot current = start; ; ) {
+      Optional<Entry> next = log.read(current.version() + 1);
+      if (next.isEmpty()) {
+        return current;
+      }
+      current = log.apply(next.get(), current);
+    }
+  }
+
+  private void reloadCheckpoint() {
+    long floor = head().floor();
+    advance(
+        log.newestCheckpoint()
+            .filter(checkpoint -> checkpoint.version() >= floor)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.DATA_CORRUPTED,
+                        "every checkpoint in \"%s\" is missing or damaged"
+                            .formatted(log.checkpointFolder()))));
+  }
+
+  private CatalogSnapshot advance(CatalogSnapshot seen) {
+    return newest.accumulateAndGet(seen, (a, b) -> a.version() >= b.version() ? a : b);
+  }
+}
