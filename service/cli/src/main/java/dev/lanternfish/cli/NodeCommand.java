@@ -1,6 +1,5 @@
 package dev.lanternfish.cli;
 
-import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,12 +12,12 @@ import dev.lanternfish.server.NodeMemory;
 import dev.lanternfish.server.Secrets;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(

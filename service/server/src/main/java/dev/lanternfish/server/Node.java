@@ -1,7 +1,5 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.engine.catalog.Upgrade;
-import dev.lanternfish.store.catalog.Catalogs;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.cluster.ControlPlane;
@@ -9,6 +7,7 @@ import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.engine.catalog.Upgrade;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
@@ -24,9 +23,9 @@ import dev.lanternfish.server.console.GatewayHistory;
 import dev.lanternfish.server.http.HttpServer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
-import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.tables.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,12 +1,12 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.store.S3Settings;
-import dev.lanternfish.store.ObjectStores;
-import dev.lanternfish.store.ObjectStore;
-import java.util.Map;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.S3Settings;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** How to run one node. */

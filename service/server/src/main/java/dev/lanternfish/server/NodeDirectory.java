@@ -1,6 +1,5 @@
 package dev.lanternfish.server;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** A node's own directory, which one process uses at a time. */
 final class NodeDirectory implements AutoCloseable {

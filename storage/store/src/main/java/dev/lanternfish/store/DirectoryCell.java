@@ -82,7 +82,8 @@ record DirectoryCell(Path folder) {
   private List<Path> files() throws IOException {
     List<Path> files = new ArrayList<>();
     try (DirectoryStream<Path> listing =
-        Files.newDirectoryStream(folder, file -> file.getFileName().toString().startsWith(PREFIX))) {
+        Files.newDirectoryStream(
+            folder, file -> file.getFileName().toString().startsWith(PREFIX))) {
       listing.forEach(files::add);
     } catch (DirectoryIteratorException e) {
       throw new IOException(e);

@@ -1,11 +1,5 @@
 package dev.lanternfish.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.FileAttribute;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -22,16 +16,23 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store in a directory. An object is written under a temporary name, synced, and then renamed or
@@ -289,6 +290,7 @@ public final class DirectoryStore implements ObjectStore {
   static StoreException failure(String verb, Path path, IOException cause) {
     String reason =
         switch (cause) {
+          case NotDirectoryException _ -> "not a directory";
           case AccessDeniedException _ -> "permission denied";
           case FileAlreadyExistsException file when !file.getFile().equals(path.toString()) ->
               file.getFile() + " is not a directory";

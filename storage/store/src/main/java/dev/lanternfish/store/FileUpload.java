@@ -1,8 +1,6 @@
 package dev.lanternfish.store;
 
 import static dev.lanternfish.store.DirectoryStore.failure;
-import static dev.lanternfish.store.DirectoryStore.parent;
-import static dev.lanternfish.store.DirectoryStore.sync;
 
 import java.io.FileOutputStream;
 import java.io.IOException;

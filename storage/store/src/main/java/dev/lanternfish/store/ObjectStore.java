@@ -1,12 +1,12 @@
 package dev.lanternfish.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole objects under keys such as {@code a/b/c}. A write is atomic, and is durable and visible to

@@ -1,22 +1,22 @@
 package dev.lanternfish.store;
 
-import dev.lanternfish.store.catalog.Sleeper;
-import dev.lanternfish.store.catalog.Patience;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import java.util.function.Consumer;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.catalog.Patience;
+import dev.lanternfish.store.catalog.Sleeper;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -33,6 +33,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
@@ -139,7 +140,8 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public Optional<Cell> cell(String key) {
-    return ifPresent(key, () -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)))
+    return ifPresent(
+            key, () -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)))
         .map(found -> new Cell(new String(found.asByteArray(), US_ASCII), found.response().eTag()));
   }
 

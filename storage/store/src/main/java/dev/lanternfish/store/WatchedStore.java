@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells that a store has stopped answering, long before a request to it times out. */
 public final class WatchedStore implements ObjectStore {

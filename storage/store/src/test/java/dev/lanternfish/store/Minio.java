@@ -22,7 +22,8 @@ public final class Minio implements AutoCloseable {
           "testsecret123",
           "AWS_REGION",
           "us-east-1",
-"AWS_EC2_METADATA_DISABLED", "true");
+          "AWS_EC2_METADATA_DISABLED",
+          "true");
 
   private final URI endpoint;
   private final Process process;

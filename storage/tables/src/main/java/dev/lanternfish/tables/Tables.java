@@ -1,11 +1,11 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.iceberg.FileNames;
-import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Instant;
 import java.util.Map;
 import java.util.OptionalLong;

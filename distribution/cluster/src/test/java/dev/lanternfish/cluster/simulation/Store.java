@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster.simulation;
 
-import org.jspecify.annotations.Nullable;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One store, which each node reaches over a path that can be slow, cut or unreliable. */
 final class Store {

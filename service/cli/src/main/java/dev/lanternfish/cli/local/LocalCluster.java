@@ -1,16 +1,16 @@
 package dev.lanternfish.cli.local;
 
-import dev.lanternfish.server.NodeConfig;
-import dev.lanternfish.store.catalog.Catalogs;
-import dev.lanternfish.store.ObjectStore;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.Secrets;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalogs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,9 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import java.util.function.Supplier;
-import java.util.function.LongPredicate;
-import static java.util.Objects.requireNonNull;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -11,12 +7,12 @@ import dev.lanternfish.store.StoreException;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,7 +100,8 @@ public final class Catalog {
     CatalogSnapshot old =
         log.bookmarked(version)
             .orElseGet(
-                () -> version < reader.floor() ? log.requireBookmark(version) : walkBackTo(version));
+                () ->
+                    version < reader.floor() ? log.requireBookmark(version) : walkBackTo(version));
     if (StoreIdentity.of(old).isPresent()) {
       return old;
     }

@@ -1,15 +1,15 @@
 package dev.lanternfish.store.catalog;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog as it stood after one log entry. Immutable. */
 public final class CatalogSnapshot {
@@ -88,7 +88,9 @@ public final class CatalogSnapshot {
 
   /** How the catalog would look after a change: a transaction's view of its own writes. */
   public CatalogSnapshot with(Change change) {
-    return change.isEmpty() ? this : new CatalogSnapshot(version, lastEntry, next(change, null).entries);
+    return change.isEmpty()
+        ? this
+        : new CatalogSnapshot(version, lastEntry, next(change, null).entries);
   }
 
   CatalogSnapshot next(Change change, @Nullable UUID entry) {

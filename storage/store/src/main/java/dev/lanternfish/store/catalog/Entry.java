@@ -45,9 +45,7 @@ record Entry(UUID id, @Nullable UUID previous, @Nullable Instant at, List<Write>
 
   /** Format 1 named no predecessors, and none of its entries comes after one of format 2. */
   boolean follows(CatalogSnapshot before) {
-    return at == null
-        ? before.lastEntry() == null
-        : Objects.equals(previous, before.lastEntry());
+    return at == null ? before.lastEntry() == null : Objects.equals(previous, before.lastEntry());
   }
 
   CatalogSnapshot applyTo(CatalogSnapshot before) {

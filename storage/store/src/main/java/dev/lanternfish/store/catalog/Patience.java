@@ -1,8 +1,8 @@
 package dev.lanternfish.store.catalog;
 
 import dev.lanternfish.store.StoreException;
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** How long a commit or a check of the store keeps trying: growing pauses up to a deadline. */
 public final class Patience {

@@ -7,9 +7,9 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.List;
 
 /**
  * Keeps out of the log whatever a node could not read back, or hold: each node has the whole

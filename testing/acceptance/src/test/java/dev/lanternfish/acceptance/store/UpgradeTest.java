@@ -73,7 +73,8 @@ class UpgradeTest {
   void usersKeepTheirPasswordsGrantsAndSettings() throws Exception {
     try (Sql ana = connect("ana")) {
       assertThat(ana.number("SELECT count(*) FROM support.tickets")).isEqualTo(60);
-      assertThat(ana.number("SHOW daily_model_cost")).isEqualTo(50);
+      assertThat(ana.number("SELECT daily_model_cost FROM system.users WHERE name = 'ana'"))
+          .isEqualTo(50);
       for (String refused :
           List.of(
               "SELECT * FROM secrets",
@@ -113,7 +114,7 @@ class UpgradeTest {
       sql.run("WAIT FOR JOB running");
 
       assertThat(sql.rows("SELECT * FROM digest ORDER BY id")).isEqualTo(summaries("running"));
-      assertThat(gateway.client().stats().tag("running").distinctInputs).isEqualTo(20);
+      assertThat(gateway.client().stats().tag("running").rowsAnswered).isEqualTo(20);
     }
   }
 
@@ -123,7 +124,7 @@ class UpgradeTest {
       ana.run("RESUME JOB failed; WAIT FOR JOB failed");
 
       assertThat(ana.rows("SELECT * FROM resumed ORDER BY id")).isEqualTo(summaries("failed"));
-      assertThat(gateway.client().stats().tag("failed").distinctInputs).isEqualTo(35);
+      assertThat(gateway.client().stats().tag("failed").rowsAnswered).isEqualTo(35);
     }
   }
 
