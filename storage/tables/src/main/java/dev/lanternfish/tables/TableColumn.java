@@ -15,6 +15,11 @@ public record TableColumn(String name, SqlType type, boolean notNull, @Nullable 
     return columns.stream().map(TableColumn::of).toList();
   }
 
+  /** Whether a row that was written without this column is as good as one that left it out. */
+  boolean acceptsAbsence() {
+    return !notNull && defaultSql == null;
+  }
+
   public Column column() {
     return new Column(name, type);
   }

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import dev.lanternfish.tables.TableChange.Reliance;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -18,25 +22,41 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot of the catalog, and steps staged on it. A step runs once when it is staged, so that
- * the transaction reads its own writes, and again on the newest catalog at the commit, where it
- * either carries over or reports a conflict. For one thread at a time. Always close it.
+ * A snapshot of the catalog, and changes staged on it, which the transaction reads back at once.
+ * Each records what it relied on. Whenever the transaction moves onto a newer catalog, as it does
+ * at its commit, they either carry over or throw {@link ConflictException}. For one thread at a
+ * time. Always close it.
  */
 public final class Transaction implements AutoCloseable {
-  /** A point to which the transaction can be rolled back. */
-  public record Savepoint(int steps) {}
+  /** The manifest entries that a merge may read while other commits wait for it. */
+  private static final long MERGE_COST_IN_COMMIT = 500;
 
-  /** Which concurrent changes to its table a step survives. */
-  private enum Tolerates {
-    NOTHING,
-    NEW_DATA
+  /** After so many catch-ups that came too late, the commit merges at any cost. */
+  private static final int CATCH_UPS = 5;
+
+  /** A point to which the transaction can be rolled back. */
+  public static final class Savepoint {
+    private final int steps;
+    private final List<TableChange> changes;
+
+    private Savepoint(int steps, List<TableChange> changes) {
+      this.steps = steps;
+      this.changes = changes;
+    }
   }
+
+  /**
+   * @param isCondition whether it only checks something, which the snapshot may predate
+   */
+  private record Step(Function<CatalogSnapshot, Change> action, boolean isCondition) {}
 
   private final Tables tables;
   private final Storage storage;
   private final FileNames names;
   private final TableEditor editor;
-  private final List<Function<CatalogSnapshot, Change>> steps = new ArrayList<>();
+  private final TableMerge merge;
+  private final List<Step> steps = new ArrayList<>();
+  private List<TableChange> changes = List.of();
   private CatalogSnapshot base;
   private CatalogSnapshot view;
 
@@ -45,6 +65,7 @@ public final class Transaction implements AutoCloseable {
     this.storage = storage;
     names = new FileNames(base.version());
     editor = new TableEditor(storage.metadata(), names);
+    merge = new TableMerge(storage.metadata(), editor);
     this.base = base;
     view = base;
   }
@@ -54,10 +75,32 @@ public final class Transaction implements AutoCloseable {
     return view;
   }
 
-  /** Stages a change of any keys. The step throws if the catalog it is given does not allow it. */
+  /**
+   * A catalog that is at least as new as the snapshot, with this transaction's changes other than
+   * those to tables. The transaction stays on its snapshot.
+   */
+  public CatalogSnapshot definitionsOn(CatalogSnapshot newer) {
+    return newer.version() == base.version() ? view : newer.with(replay(newer, true));
+  }
+
+  /**
+   * Stages a change of keys other than tables'. The step runs now and on each newer catalog, and
+   * throws if the one that it is given does not allow it.
+   */
   public void update(Function<CatalogSnapshot, Change> step) {
     view = view.with(step.apply(view));
-    steps.add(step);
+    steps.add(new Step(step, false));
+  }
+
+  /** Stages a check, which throws unless a newer catalog, with the steps so far, passes it. */
+  public void require(Consumer<CatalogSnapshot> condition) {
+    steps.add(
+        new Step(
+            catalog -> {
+              condition.accept(catalog);
+              return Change.NONE;
+            },
+            true));
   }
 
   public Optional<Table> table(TableName name) {
@@ -67,36 +110,24 @@ public final class Transaction implements AutoCloseable {
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
     requireFree(view, name);
     TableEntry entry = new TableEntry(name, editor.create(storage.store(), columns, options));
-    update(
-        catalog -> {
-          requireFree(catalog, name);
-          return entry.put();
-        });
+    record(name, TableChange.of(null, entry));
     return existing(name);
   }
 
   public void drop(TableName name) {
-    stage(name, Tolerates.NEW_DATA, _ -> Change.NONE.delete(TableEntry.key(name)));
+    record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }
 
   public void rename(TableName name, TableName newName) {
-    existing(name);
-    update(
-        catalog -> {
-          requireFree(catalog, newName);
-          return Change.NONE;
-        });
-    stage(
-        name,
-        Tolerates.NEW_DATA,
-        table ->
-            new TableEntry(newName, table.metadataLocation()).put().delete(TableEntry.key(name)));
+    var renamed = new TableEntry(newName, entry(name).metadataLocation());
+    requireFree(view, newName);
+    record(name, changeOf(name).then(renamed, Reliance.ROWS, Set.of()));
   }
 
-  /** Never conflicts with another change of rows. */
+  /** Conflicts with no change of rows, unless it follows {@link #relyOnAbsence}. */
   public void append(TableName name, List<WrittenFile> files) {
     if (!files.isEmpty()) {
-      edit(name, Tolerates.NEW_DATA, table -> editor.append(table, files));
+      edit(name, Reliance.SHAPE, Set.of(), table -> editor.append(table, files));
     }
   }
 
@@ -109,24 +140,24 @@ public final class Transaction implements AutoCloseable {
     Set<String> files = Set.copyOf(removed);
     edit(
         name,
-        Tolerates.NEW_DATA,
-        table -> editor.replace(table, files, added).orElseThrow(() -> conflict(name)));
+        Reliance.SHAPE,
+        files,
+        table -> editor.replace(table, files, added).orElseThrow(() -> ConflictException.on(name)));
   }
 
   public void truncate(TableName name) {
-    edit(name, Tolerates.NEW_DATA, editor::truncate);
+    edit(name, Reliance.ROWS, Set.of(), editor::truncate);
   }
 
   /** Existing rows read NULL in it, so replace all files if it has a default. */
   public void addColumn(TableName name, TableColumn column) {
     Table table = existing(name);
     requireNoColumn(table, column.name());
-    boolean fitsAnyRow = !column.notNull() && column.defaultSql() == null;
-    setColumn(name, table.columns().size(), column, fitsAnyRow);
+    setColumn(name, table.columns().size(), column, column.acceptsAbsence());
   }
 
   public void dropColumn(TableName name, String column) {
-    setColumn(name, position(existing(name), column), null, true);
+    setColumn(name, position(existing(name), column), null, false);
   }
 
   /**
@@ -141,49 +172,83 @@ public final class Transaction implements AutoCloseable {
     }
     TableColumn before = table.columns().get(position);
     boolean fitsAnyRow =
-        before.type().equals(changed.type()) && (before.notNull() || !changed.notNull());
+        before.column().equals(changed.column()) && (before.notNull() || !changed.notNull());
     setColumn(name, position, changed, fitsAnyRow);
   }
 
   /** Changes nothing, but conflicts with a transaction that changes the table's columns first. */
   public void relyOnColumns(TableName name) {
-    stage(name, Tolerates.NEW_DATA, _ -> Change.NONE);
-  }
-
-  public Savepoint savepoint() {
-    return new Savepoint(steps.size());
-  }
-
-  public void rollbackTo(Savepoint savepoint) {
-    steps.subList(savepoint.steps(), steps.size()).clear();
-    view = base.with(replay(base));
+    record(name, changeOf(name).then(entry(name), Reliance.SHAPE, Set.of()));
   }
 
   /**
-   * Moves onto the newest catalog, carrying the steps over as a commit would. Savepoints stay
+   * Says that the rows about to be written depend on which rows the table lacks. Writing them then
+   * conflicts with a transaction that adds rows first.
+   */
+  public void relyOnAbsence(TableName name) {
+    record(name, changeOf(name).withAbsenceChecked());
+  }
+
+  /**
+   * Says that the table's rows are read, perhaps to be copied. Removing or reshaping them later in
+   * this transaction conflicts with any change that commits from now on.
+   */
+  public void noteRead(TableName name) {
+    record(name, changeOf(name));
+  }
+
+  public Savepoint savepoint() {
+    return new Savepoint(steps.size(), changes);
+  }
+
+  public void rollbackTo(Savepoint savepoint) {
+    steps.subList(savepoint.steps, steps.size()).clear();
+    changes = savepoint.changes;
+    moveTo(base, false);
+  }
+
+  /**
+   * Moves onto the newest catalog, carrying the changes over as a commit would. Savepoints stay
    * valid, and earlier snapshots stay readable until the transaction is closed.
    */
   public void refresh() {
     CatalogSnapshot newest = tables.catalog().snapshot();
     if (newest.version() != base.version()) {
-      view = newest.with(replay(newest));
-      base = newest;
+      moveTo(newest, true);
     }
   }
 
-  /**
-   * Commits all steps in one catalog entry, and returns the catalog after it.
-   *
-   * @throws SqlException 40001 on a conflict, and 08007 if the outcome is unknown
-   */
   public CatalogSnapshot commit() {
-    if (steps.isEmpty()) {
-      return view;
-    }
+    return commit(_ -> Change.NONE);
+  }
+
+  /**
+   * Commits everything in one catalog entry, and returns the catalog after it.
+   *
+   * @param last a step that runs only on the catalog that the entry follows
+   * @throws ConflictException on a conflict
+   * @throws SqlException 08007 if the outcome is unknown
+   */
+  public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
     try {
-      return tables.commit(names.catalogVersion(), this::replay);
+      for (int attempt = 1; ; attempt++) {
+        long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
+        try {
+          return tables.commit(
+              names.catalogVersion(),
+              newest -> {
+                // Kept, so that the next lost race starts from here.
+                changes = merged(newest, maxCost);
+                Change all = writes(changes, newest).and(replay(newest, true));
+                return all.and(last.apply(newest.with(all)));
+              });
+        } catch (TableMerge.TooCostly _) {
+          changes = merged(tables.catalog().snapshot(), Long.MAX_VALUE);
+        }
+      }
     } finally {
       steps.clear();
+      changes = List.of();
     }
   }
 
@@ -193,10 +258,52 @@ public final class Transaction implements AutoCloseable {
     tables.forget(this);
   }
 
-  private Change replay(CatalogSnapshot onto) {
+  private void moveTo(CatalogSnapshot catalog, boolean withConditions) {
+    List<TableChange> moved = merged(catalog, Long.MAX_VALUE);
+    view = catalog.with(writes(moved, catalog).and(replay(catalog, withConditions)));
+    changes = moved;
+    base = catalog;
+  }
+
+  private List<TableChange> merged(CatalogSnapshot onto, long maxCost) {
+    return changes.stream().flatMap(change -> merge.onto(onto, change, maxCost).stream()).toList();
+  }
+
+  /** Names are freed first, since one table may take another's. */
+  private static Change writes(List<TableChange> changes, CatalogSnapshot onto) {
+    List<TableChange> real =
+        changes.stream().filter(each -> !Objects.equals(each.before(), each.after())).toList();
     Change all = Change.NONE;
-    for (Function<CatalogSnapshot, Change> step : steps) {
-      all = all.and(step.apply(onto.with(all)));
+    for (TableChange change : real) {
+      if (change.before() instanceof TableEntry before) {
+        all = all.delete(TableEntry.key(before.name()));
+      }
+    }
+    for (TableChange change : real) {
+      if (change.after() instanceof TableEntry after) {
+        String key = TableEntry.key(after.name());
+        if (onto.contains(key) && !all.writes().containsKey(key)) {
+          throw new ConflictException(duplicate(after.name()));
+        }
+        all = all.and(after.put());
+      }
+    }
+    return all;
+  }
+
+  private Change replay(CatalogSnapshot onto, boolean withConditions) {
+    Change all = Change.NONE;
+    CatalogSnapshot current = onto;
+    try {
+      for (Step step : steps) {
+        if (withConditions || !step.isCondition()) {
+          Change more = step.action().apply(current);
+          all = all.and(more);
+          current = current.with(more);
+        }
+      }
+    } catch (SqlException e) {
+      throw new ConflictException(e);
     }
     return all;
   }
@@ -205,39 +312,41 @@ public final class Transaction implements AutoCloseable {
       TableName name, int position, @Nullable TableColumn column, boolean fitsAnyRow) {
     edit(
         name,
-        fitsAnyRow ? Tolerates.NEW_DATA : Tolerates.NOTHING,
+        fitsAnyRow ? Reliance.SHAPE : Reliance.ROWS,
+        Set.of(),
         table -> editor.setColumn(table, position, column));
   }
 
-  private void edit(TableName name, Tolerates tolerance, Function<TableMetadata, String> edit) {
-    stage(name, tolerance, table -> new TableEntry(name, edit.apply(table.metadata())).put());
+  private void edit(
+      TableName name,
+      Reliance reliance,
+      Set<String> removed,
+      Function<TableMetadata, String> edit) {
+    var edited = new TableEntry(name, edit.apply(existing(name).metadata()));
+    record(name, changeOf(name).then(edited, reliance, removed));
   }
 
-  private void stage(TableName name, Tolerates tolerance, Function<Table, Change> change) {
-    Table seen = existing(name);
-    // Making a change writes files, so it is made once for each version of the table that it meets.
-    Map<TableEntry, Change> made = new HashMap<>();
-    update(
-        catalog ->
-            made.computeIfAbsent(
-                TableEntry.find(catalog, name).orElseThrow(() -> conflict(name)),
-                entry -> {
-                  Table now = new Table(entry, storage.metadata(), names);
-                  if (!tolerates(tolerance, seen, now)) {
-                    throw conflict(name);
-                  }
-                  return change.apply(now);
-                }));
+  /** What the transaction has done so far to the table that now has this name. */
+  private TableChange changeOf(TableName name) {
+    TableEntry entry = entry(name);
+    return changes.stream()
+        .filter(change -> entry.equals(change.after()))
+        .findFirst()
+        .orElseGet(() -> TableChange.of(entry, entry));
   }
 
-  private static boolean tolerates(Tolerates tolerance, Table seen, Table now) {
-    return switch (tolerance) {
-      case NOTHING -> now.metadataLocation().equals(seen.metadataLocation());
-      case NEW_DATA ->
-          now.id().equals(seen.id())
-              && now.metadata().schema().sameSchema(seen.metadata().schema())
-              && now.columns().equals(seen.columns());
-    };
+  /** Replaces the change of the table that had this name. */
+  private void record(TableName name, TableChange change) {
+    TableEntry old = TableEntry.find(view, name).orElse(null);
+    changes =
+        Stream.concat(
+                changes.stream().filter(other -> old == null || !old.equals(other.after())),
+                Stream.of(change))
+            .toList();
+    if (!Objects.equals(old, change.after())) {
+      Change put = change.after() instanceof TableEntry after ? after.put() : Change.NONE;
+      view = view.with(Change.NONE.delete(TableEntry.key(name)).and(put));
+    }
   }
 
   private Optional<Table> table(CatalogSnapshot catalog, TableName name) {
@@ -245,11 +354,15 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Table existing(TableName name) {
-    return table(name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    return table(name).orElseThrow(() -> missing(name));
+  }
+
+  private TableEntry entry(TableName name) {
+    return TableEntry.find(view, name).orElseThrow(() -> missing(name));
+  }
+
+  private static SqlException missing(TableName name) {
+    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
   private static int position(Table table, String column) {
@@ -274,13 +387,11 @@ public final class Transaction implements AutoCloseable {
 
   private static void requireFree(CatalogSnapshot catalog, TableName name) {
     if (catalog.contains(TableEntry.key(name))) {
-      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+      throw duplicate(name);
     }
   }
 
-  private static SqlException conflict(TableName name) {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access due to a concurrent change of table \"" + name + "\"");
+  private static SqlException duplicate(TableName name) {
+    return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
   }
 }

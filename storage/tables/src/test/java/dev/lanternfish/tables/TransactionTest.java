@@ -168,10 +168,10 @@ class TransactionTest {
         transaction -> {
           one.insert(transaction, List.of(row(2L)));
           Transaction.Savepoint savepoint = transaction.savepoint();
-          transaction.truncate(T);
+          one.insert(transaction, List.of(row(4L)));
           other.insert(List.of(row(3L)));
           transaction.refresh();
-          assertThat(one.read(transaction)).isEmpty();
+          assertThat(one.read(transaction)).hasSize(4);
           transaction.rollbackTo(savepoint);
         });
     assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L), row(3L));

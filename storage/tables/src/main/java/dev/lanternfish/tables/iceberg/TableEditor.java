@@ -121,6 +121,25 @@ public final class TableEditor {
             }));
   }
 
+  /** Repeats on this version the change of files that led to another. */
+  public String apply(TableMetadata table, FileChanges changes) {
+    List<DataFile> removed = changes.removed();
+    List<DataFile> added = changes.added();
+    return snapshot(
+        table,
+        staged -> {
+          if (removed.isEmpty()) {
+            AppendFiles append = staged.newAppend();
+            added.forEach(append::appendFile);
+            return append;
+          }
+          OverwriteFiles overwrite = staged.newOverwrite();
+          removed.forEach(overwrite::deleteFile);
+          added.forEach(overwrite::addFile);
+          return overwrite;
+        });
+  }
+
   public String truncate(TableMetadata table) {
     return snapshot(
         table, staged -> staged.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
