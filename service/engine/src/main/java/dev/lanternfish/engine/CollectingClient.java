@@ -20,7 +20,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** A client in this process, which keeps the results of one statement as text. */
-final class CollectingClient implements Client {
+class CollectingClient implements Client {
   private static final int MAX_NOTICES = 100;
   private static final long MAX_CHARACTERS = 16 << 20;
 
@@ -95,5 +95,20 @@ final class CollectingClient implements Client {
   }
 
   @Override
-  public void disconnect() {}
+  public void disconnect(SqlException reason) {}
+
+  @Override
+  public String address() {
+    return "console";
+  }
+
+  @Override
+  public boolean syncFollows() {
+    return true;
+  }
+
+  @Override
+  public boolean isQuiet() {
+    return true;
+  }
 }

@@ -10,9 +10,12 @@ import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.DroppedRelation;
+import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.net.Rpc;
@@ -33,6 +36,7 @@ import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
 import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements Backend, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration LIMIT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REVOCATION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
@@ -76,7 +81,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
-            new Activities(coordinators, limits),
+            new Activities(coordinators, limits, catalog),
             usage,
             limits);
     calls.limitUsers(limits::ceiling);
@@ -113,6 +118,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
+    tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
   }
 
@@ -186,9 +192,23 @@ public final class Coordinator implements Backend, AutoCloseable {
     }
   }
 
-  private void cleanUp() {
+  void enforceRevocations() {
+    services.catalog().snapshot();
+    sessions.endRevoked();
+    services.activities().cancelRevoked();
+  }
+
+  /** Transactions are taken to be younger than a day. */
+  private static void forgetDroppedRelations(Draft catalog) {
+    Instant oldest = JobOwners.oldestUnfinished(catalog).orElseGet(Instant::now);
+    DroppedRelation.forgetBefore(catalog, oldest.minus(Duration.ofDays(1)));
+  }
+
+  void cleanUp() {
     if (services.coordinators().isKeeper()) {
       sessions.dropOrphanedRelations();
+      Edit forget = Coordinator::forgetDroppedRelations;
+      services.catalog().commit(forget::changeOf);
       services.usage().expire();
     }
     // On every coordinator, since it also renews the pin on what its own statements read.

@@ -15,6 +15,7 @@ import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
+import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
@@ -67,14 +68,25 @@ class EarlyCancelTest {
             throw new IllegalStateException("the statement ran");
           },
           new NoCalls());
+  private boolean statementHasArrived;
+  private final Client client =
+      new CollectingClient() {
+        @Override
+        public boolean isQuiet() {
+          return !statementHasArrived;
+        }
+
+        @Override
+        public boolean syncFollows() {
+          return false;
+        }
+      };
   private Session session;
 
   @BeforeEach
   void connect() {
     Bootstrap.ensure(catalog, "password");
-    session =
-        coordinator.open(
-            Bootstrap.ADMINISTRATOR, QualifiedName.DATABASE, Map.of(), new CollectingClient());
+    session = coordinator.open(Bootstrap.ADMINISTRATOR, QualifiedName.DATABASE, Map.of(), client);
     session.query("CREATE TABLE t (id int)");
     session.requestAnswered();
   }
@@ -99,6 +111,7 @@ class EarlyCancelTest {
 
   @Test
   void beforeTheSessionHasReadItsStatement() {
+    statementHasArrived = true;
     Thread canceller = Thread.ofPlatform().start(this::cancel);
     while (canceller.isAlive() && canceller.getState() != Thread.State.TIMED_WAITING) {
       Thread.onSpinWait();

@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import dev.lanternfish.core.SqlException;
 import io.trino.spi.Page;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,6 +37,15 @@ public interface Client {
   /** Starts COPY TO STDOUT. Each write is one row, and closing the stream ends the data. */
   OutputStream copyOut(int columns, Format format);
 
-  /** Drops the connection. Any thread may call this. */
-  void disconnect();
+  /** Tells the client why, and drops the connection. Any thread may call this. Does not block. */
+  void disconnect(SqlException reason);
+
+  /** Where the client connects from. */
+  String address();
+
+  /** Whether the client's next message has arrived, and is a Sync. */
+  boolean syncFollows();
+
+  /** Whether the session is waiting for a message, and no part of one has arrived. */
+  boolean isQuiet();
 }

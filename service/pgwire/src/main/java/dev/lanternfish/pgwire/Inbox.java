@@ -25,6 +25,7 @@ final class Inbox implements AutoCloseable {
   private final MessageMemory.Share memory;
   private long bytes;
   private boolean reading;
+  private boolean awaited;
   private boolean closed;
   private boolean ended;
   private volatile @Nullable SqlException refusal;
@@ -46,7 +47,9 @@ final class Inbox implements AutoCloseable {
     if (messages.isEmpty() && !reading) {
       memory.release();
     }
+    awaited = true;
     awaitUntil(() -> ended || !messages.isEmpty() || withdrawn.getAsBoolean());
+    awaited = false;
     Message message = withdrawn.getAsBoolean() ? null : messages.poll();
     if (message == null) {
       return TERMINATE;
@@ -59,11 +62,26 @@ final class Inbox implements AutoCloseable {
     return message;
   }
 
+  synchronized boolean isNext(char type) {
+    return messages.peek() instanceof Message next && next.type() == type;
+  }
+
+  /** Whether the session is waiting for a message that has not begun to be read. */
+  synchronized boolean isAwaited() {
+    return awaited && messages.isEmpty() && !reading;
+  }
+
+  /** Ends the conversation once the messages that have arrived are answered. */
+  void refuse(SqlException reason) {
+    refusal = reason;
+    end();
+  }
+
   synchronized void wake() {
     notifyAll();
   }
 
-  /** Why reading stopped, if the cause was a message that cannot be accepted. */
+  /** Why the server ended the conversation, if it did. */
   Optional<SqlException> refusal() {
     return Optional.ofNullable(refusal);
   }

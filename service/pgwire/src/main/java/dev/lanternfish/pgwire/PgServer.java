@@ -140,7 +140,7 @@ public final class PgServer implements AutoCloseable {
     }
     var gone = new CompletableFuture<Boolean>();
     try (var inbox = new Inbox(login.in(), memory.new Share(), () -> gone.complete(true))) {
-      var client = new WireClient(inbox, login.out(), () -> closeQuietly(socket));
+      var client = new WireClient(inbox, login.out(), socket);
       try (Session session =
           backend.open(login.user(), login.database(), login.settings(), client)) {
         gone.thenRun(session::abandon);
@@ -153,7 +153,7 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private static void closeQuietly(Closeable socket) {
+  static void closeQuietly(Closeable socket) {
     try {
       socket.close();
     } catch (IOException e) {

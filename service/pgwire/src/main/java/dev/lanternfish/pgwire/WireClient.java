@@ -1,22 +1,31 @@
 package dev.lanternfish.pgwire;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import io.netty.buffer.ByteBuf;
 import io.trino.spi.Page;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.Socket;
+import java.time.Duration;
 import java.time.ZoneId;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Writes a session's results as protocol messages. */
 final class WireClient implements Client {
+  /** How long a client that is being dropped has to take the reason. */
+  private static final Duration FAREWELL = Duration.ofSeconds(1);
+
   private final Inbox in;
   private final Outbox out;
-  private final Runnable disconnect;
+  private final Socket socket;
 
-  WireClient(Inbox in, Outbox out, Runnable disconnect) {
+  WireClient(Inbox in, Outbox out, Socket socket) {
     this.in = in;
     this.out = out;
-    this.disconnect = disconnect;
+    this.socket = socket;
   }
 
   @Override
@@ -104,8 +113,29 @@ final class WireClient implements Client {
   }
 
   @Override
-  public void disconnect() {
-    disconnect.run();
+  public void disconnect(SqlException reason) {
+    in.refuse(reason);
+    CompletableFuture.delayedExecutor(FAREWELL.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> PgServer.closeQuietly(socket));
+  }
+
+  @Override
+  public String address() {
+    return socket.getInetAddress().getHostAddress();
+  }
+
+  @Override
+  public boolean syncFollows() {
+    return in.isNext('S');
+  }
+
+  @Override
+  public boolean isQuiet() {
+    try {
+      return socket.getInputStream().available() == 0 && in.isAwaited();
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private void startCopy(char type, int columns, Format format) {

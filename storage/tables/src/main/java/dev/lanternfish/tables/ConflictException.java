@@ -1,7 +1,8 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+
 /**
  * Another transaction has committed something that this one relied on not happening. Nothing of
  * this one is committed, and running it again on a newer snapshot may succeed.

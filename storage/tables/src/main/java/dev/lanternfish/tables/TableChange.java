@@ -1,11 +1,12 @@
 package dev.lanternfish.tables;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Comparators;
 
 /**
  * All that a transaction has done to one table, and what that relied on.

@@ -1,16 +1,18 @@
 package dev.lanternfish.tables;
 
-import java.util.Collections;
-import java.util.Optional;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.iceberg.FileChanges;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
-import dev.lanternfish.tables.iceberg.TableEditor;
-import dev.lanternfish.tables.iceberg.MetadataFiles;
-import dev.lanternfish.tables.schema.TableSchema;
-import dev.lanternfish.tables.iceberg.FileChanges;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Carries a transaction's change of a table over another's that committed first, or finds that it
  * relied on something that the other changed. The smaller change is repeated on the result of the
@@ -69,7 +71,9 @@ final class TableMerge {
     if (checksAbsence || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
       if ((checksAbsence && !their.added().isEmpty())
-          || their.removed().stream().map(DataFile::location).anyMatch(change.removed()::contains)) {
+          || their.removed().stream()
+              .map(DataFile::location)
+              .anyMatch(change.removed()::contains)) {
         throw ConflictException.on(before.name());
       }
     }

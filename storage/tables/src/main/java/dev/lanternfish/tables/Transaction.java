@@ -1,23 +1,22 @@
 package dev.lanternfish.tables;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import dev.lanternfish.tables.TableChange.Reliance;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.TableChange.Reliance;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,19 @@
 package dev.lanternfish.engine.activity;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.net.Method;
+import dev.lanternfish.store.catalog.Catalog;
 import io.micrometer.core.instrument.Metrics;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +34,16 @@ public final class Activities {
   private static final int HISTORY = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(Activities.class);
-  private static final Method<Boolean, QueryInfo[]> LIST =
-      new Method<>("queries.list", Boolean.class, QueryInfo[].class, Coordinators.TIMEOUT);
+  private static final Method<Listing, QueryInfo[]> LIST =
+      new Method<>("queries.list", Listing.class, QueryInfo[].class, Coordinators.TIMEOUT);
   private static final Method<Cancel, Outcome> CANCEL =
       new Method<>("queries.cancel", Cancel.class, Outcome.class, Coordinators.TIMEOUT);
 
+  record Listing(Principal viewer, boolean withPlans) {}
+
   record Cancel(String id, Principal by) {}
+
+  private record Ended(QueryInfo query, long userId) {}
 
   enum Outcome {
     CANCELLED,
@@ -45,21 +54,37 @@ public final class Activities {
 
   private final Coordinators coordinators;
   private final DailyLimits limits;
-  private final Set<Activity> running = ConcurrentHashMap.newKeySet();
-  private final Queue<QueryInfo> paid = EvictingQueue.create(HISTORY);
-  private final Queue<QueryInfo> free = EvictingQueue.create(HISTORY);
+  private final Catalog catalog;
 
-  public Activities(Coordinators coordinators, DailyLimits limits) {
+  /** With the id of each one's user. */
+  private final Map<Activity, Long> running = new ConcurrentHashMap<>();
+
+  private final Queue<Ended> paid = EvictingQueue.create(HISTORY);
+  private final Queue<Ended> free = EvictingQueue.create(HISTORY);
+
+  public Activities(Coordinators coordinators, DailyLimits limits, Catalog catalog) {
+    this.catalog = catalog;
     this.coordinators = coordinators;
     this.limits = limits;
     coordinators.answer(LIST, this::listLocal);
     coordinators.answer(CANCEL, this::cancelLocal);
-    Metrics.gaugeCollectionSize("lanternfish.statements.running", List.of(), running);
+    Metrics.gaugeCollectionSize("lanternfish.statements.running", List.of(), running.keySet());
   }
 
   /** Lists a statement. Those that are not listed can still be ended. */
   public void begin(Activity activity) {
-    running.add(activity);
+    running.put(
+        activity,
+        new Draft(catalog.cached())
+            .get(Keyspace.ROLES, activity.user())
+            .map(RoleEntry::id)
+            .orElse(-1L));
+  }
+
+  /** Cancels the statements, cursors and jobs that need something that has been revoked. */
+  public void cancelRevoked() {
+
+    running.keySet().forEach(each -> each.cancelUnlessAllowed(catalog::cached));
   }
 
   /** Stops whatever the statement still runs. Returns false if it had already ended. */
@@ -71,7 +96,7 @@ public final class Activities {
     if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
-    if (running.contains(activity)) {
+    if (running.containsKey(activity)) {
       remember(activity);
     }
     return true;
@@ -81,8 +106,8 @@ public final class Activities {
   private void remember(Activity activity) {
     QueryInfo ended = activity.info(coordinators.self().name(), true);
     synchronized (this) {
-      running.remove(activity);
-      (ended.sites().isEmpty() ? free : paid).add(ended);
+      (ended.sites().isEmpty() ? free : paid)
+          .add(new Ended(ended, requireNonNull(running.remove(activity))));
     }
     String state = ended.state().name().toLowerCase(Locale.ROOT);
     Metrics.counter("lanternfish.statements", "state", state).increment();
@@ -102,9 +127,8 @@ public final class Activities {
   public List<QueryInfo> list(Principal viewer, boolean withPlans) {
     // The runs of a job share an id, and the latest stands for them all.
     Map<String, QueryInfo> latest = new LinkedHashMap<>();
-    coordinators.askAll(LIST, withPlans).stream()
+    coordinators.askAll(LIST, new Listing(viewer, withPlans)).stream()
         .flatMap(Arrays::stream)
-        .filter(query -> viewer.oversees(query.user()))
         .sorted(Comparator.comparing(QueryInfo::started))
         .forEach(query -> latest.put(query.id(), query));
     return List.copyOf(latest.values());
@@ -126,27 +150,40 @@ public final class Activities {
     };
   }
 
-  private QueryInfo[] listLocal(boolean withPlans) {
-    List<QueryInfo> ended;
-    List<Activity> live;
+  private QueryInfo[] listLocal(Listing request) {
+    List<Ended> ended;
+    Map<Activity, Long> live;
     synchronized (this) {
       ended = ImmutableList.copyOf(Iterables.concat(paid, free));
-      live = List.copyOf(running);
+      live = Map.copyOf(running);
     }
+    Principal viewer = request.viewer();
     return Stream.concat(
-            ended.stream().map(query -> withPlans ? query : query.withoutPlan()),
-            live.stream().map(activity -> activity.info(coordinators.self().name(), withPlans)))
+            ended.stream()
+                .filter(each -> viewer.oversees(each.query().user(), each.userId()))
+                .map(each -> request.withPlans() ? each.query() : each.query().withoutPlan()),
+            live.entrySet().stream()
+                .filter(each -> viewer.oversees(each.getKey().user(), each.getValue()))
+                .map(each -> each.getKey().info(coordinators.self().name(), request.withPlans())))
         .toArray(QueryInfo[]::new);
   }
 
   private Outcome cancelLocal(Cancel request) {
-    for (Activity activity : running) {
-      if (activity.id().equals(request.id()) && request.by().oversees(activity.user())) {
+    for (Activity activity : running.keySet()) {
+      if (activity.id().equals(request.id())) {
+        if (!request.by().oversees(activity.user())) {
+          return Outcome.DENIED;
+        }
         activity.cancel(Activity.cancelledByUser());
         return Outcome.CANCELLED;
       }
     }
-    return Arrays.stream(listLocal(false))
+    return outcomeOfEnded(request);
+  }
+
+  private synchronized Outcome outcomeOfEnded(Cancel request) {
+    return Stream.concat(paid.stream(), free.stream())
+        .map(Ended::query)
         .filter(query -> query.id().equals(request.id()))
         .map(query -> request.by().oversees(query.user()) ? Outcome.ALREADY_ENDED : Outcome.DENIED)
         .findFirst()

@@ -7,19 +7,26 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Need;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -46,6 +53,7 @@ public final class Activity {
   private final Instant started = Instant.now();
   private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
+  private final Set<Need> needs = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile long rows;
@@ -86,6 +94,28 @@ public final class Activity {
 
   public boolean isJob() {
     return job != null;
+  }
+
+  /** Notes what its user must stay allowed for as long as the statement runs. */
+  public void need(Need need) {
+    needs.add(need);
+  }
+
+  public Set<Need> needs() {
+    return Collections.unmodifiableSet(needs);
+  }
+
+  /** Cancels the statement if its user no longer has all that it needs. */
+  public void cancelUnlessAllowed(Supplier<CatalogSnapshot> newest) {
+    // Copied first, so that the catalog is never older than the one that allowed a need.
+    List<Need> known = List.copyOf(needs);
+    var catalog = new Draft(newest.get());
+    try {
+      Principal principal = Principal.of(catalog, user);
+      known.forEach(need -> need.check(catalog, principal));
+    } catch (SqlException refusal) {
+      cancel(refusal);
+    }
   }
 
   public void cancel(SqlException reason) {

@@ -35,6 +35,11 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
     return with(role, Sets.difference(of(role), privileges));
   }
 
+  /** Without a role that no longer exists, so that a later one of its name gets nothing. */
+  public Access without(String role, String heir) {
+    return (owner.equals(role) ? withOwner(heir) : this).with(role, Set.of());
+  }
+
   public Set<Privilege> of(String role) {
     return grants.getOrDefault(role, Set.of());
   }

@@ -1,9 +1,8 @@
 package dev.lanternfish.engine.catalog;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.ConflictException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -74,8 +73,7 @@ public final class Draft {
         .filter(found -> found.oid() == seen.oid())
         .orElseThrow(
             () ->
-                new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
+                new ConflictException(
                     "another transaction dropped or renamed %s \"%s\""
                         .formatted(seen.kind(), seen.name())));
   }

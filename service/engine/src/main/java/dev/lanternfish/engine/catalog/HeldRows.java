@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.catalog;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.PageSink;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
@@ -42,8 +41,7 @@ final class HeldRows {
             .filter(this::isSameAs)
             .orElseThrow(
                 () ->
-                    new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
+                    new ConflictException(
                         "another transaction changed or dropped table \"" + table.name() + "\""));
     try (PageSink sink = storage.sink(now.writeTarget())) {
       pages.forEach(sink::append);

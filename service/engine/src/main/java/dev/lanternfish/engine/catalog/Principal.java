@@ -8,9 +8,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A user with every role that they belong to, and so what they may do. */
-public record Principal(String name, boolean administrator, Set<String> roles) {
+public record Principal(String name, long id, boolean administrator, Set<String> roles) {
   public static Principal of(Draft catalog, String user) {
     RoleEntry role = catalog.require(Keyspace.ROLES, user);
     Set<String> roles = new HashSet<>(Set.of(user, Access.PUBLIC));
@@ -21,7 +22,7 @@ public record Principal(String name, boolean administrator, Set<String> roles) {
         catalog.get(Keyspace.ROLES, next).ifPresent(group -> unvisited.addAll(group.memberOf()));
       }
     }
-    return new Principal(user, role.superuser(), roles);
+    return new Principal(user, role.id(), role.superuser(), roles);
   }
 
   public boolean owns(Access access) {
@@ -47,16 +48,18 @@ public record Principal(String name, boolean administrator, Set<String> roles) {
     return administrator || name.equals(user);
   }
 
-  public void require(Privilege privilege, Access access, String kind, String object) {
-    check(may(privilege, access), "permission denied for " + kind + " " + object);
+  /** As {@link #oversees(String)}, for one who may since have been dropped. */
+  public boolean oversees(String user, long userId) {
+    return administrator || (name.equals(user) && id == userId);
   }
 
-  public void requireOwner(Access access, String kind, String object) {
-    check(owns(access), "must be owner of " + kind + " " + object);
-  }
-
-  public void requireOwner(RelationEntry relation) {
-    requireOwner(relation.access(), relation.kind(), relation.name());
+  /** Requires a privilege, or with null, ownership. */
+  void require(@Nullable Privilege privilege, Access access, String kind, String object) {
+    if (privilege == null) {
+      check(owns(access), "must be owner of " + kind + " " + object);
+    } else {
+      check(may(privilege, access), "permission denied for " + kind + " " + object);
+    }
   }
 
   public void requireAdministrator(String action) {

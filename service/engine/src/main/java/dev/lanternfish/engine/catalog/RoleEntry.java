@@ -4,42 +4,49 @@ import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.ScramVerifier;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A user or a group of users.
  *
+ * @param id tells this role from any earlier one of its name
  * @param dailyModelCost what the user may spend in a UTC day, or null for no limit
  * @param settings what each of the user's sessions starts with
  */
 public record RoleEntry(
     String name,
+    long id,
     boolean login,
     boolean superuser,
     @Nullable ScramVerifier password,
     Set<String> memberOf,
     @Nullable Double dailyModelCost,
     Settings settings) {
+  /** The one option of {@code ALTER USER ... SET} that is a limit, and not a default. */
+  public static final String DAILY_MODEL_COST = "daily_model_cost";
+
   public static RoleEntry named(String name) {
-    return new RoleEntry(name, false, false, null, Set.of(), null, Settings.DEFAULT);
+    long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    return new RoleEntry(name, id, false, false, null, Set.of(), null, Settings.DEFAULT);
   }
 
   public RoleEntry withAttributes(
       boolean newLogin, boolean newSuperuser, @Nullable ScramVerifier newPassword) {
     return new RoleEntry(
-        name, newLogin, newSuperuser, newPassword, memberOf, dailyModelCost, settings);
+        name, id, newLogin, newSuperuser, newPassword, memberOf, dailyModelCost, settings);
   }
 
   public RoleEntry withMemberOf(Set<String> roles) {
     return new RoleEntry(
-        name, login, superuser, password, new TreeSet<>(roles), dailyModelCost, settings);
+        name, id, login, superuser, password, new TreeSet<>(roles), dailyModelCost, settings);
   }
 
   public RoleEntry withDailyModelCost(@Nullable Double limit) {
-    return new RoleEntry(name, login, superuser, password, memberOf, limit, settings);
+    return new RoleEntry(name, id, login, superuser, password, memberOf, limit, settings);
   }
 
   public RoleEntry withSettings(Settings changed) {
-    return new RoleEntry(name, login, superuser, password, memberOf, dailyModelCost, changed);
+    return new RoleEntry(name, id, login, superuser, password, memberOf, dailyModelCost, changed);
   }
 }

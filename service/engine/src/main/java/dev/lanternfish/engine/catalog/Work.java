@@ -3,14 +3,17 @@ package dev.lanternfish.engine.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
-import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Transaction;
 import io.trino.spi.Page;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,10 +24,17 @@ public final class Work implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Work.class);
 
   /** A point to roll back to. */
-  public record Mark(Transaction.Savepoint savepoint, boolean changed, int followUps) {}
+  public record Mark(Transaction.Savepoint savepoint, boolean changed, int followUps, int needs) {}
+
+  private record UserNeed(String user, Need need) {}
 
   private final Transaction staged;
   private final List<LongConsumer> followUps = new ArrayList<>();
+
+  /** What the running statement needs. The commit needs it too, once the statement writes. */
+  private final Set<UserNeed> statementNeeds = new LinkedHashSet<>();
+
+  private final SequencedSet<UserNeed> commitNeeds = new LinkedHashSet<>();
   private final Storage storage;
   private @Nullable HeldRows held;
   private boolean changed;
@@ -37,6 +47,28 @@ public final class Work implements AutoCloseable {
   /** The catalog with this transaction's own changes. */
   public Draft catalog() {
     return new Draft(staged.catalog());
+  }
+
+  /** A newer catalog with this transaction's own definitions, for checking privileges. */
+  public Draft definitionsOn(CatalogSnapshot newer) {
+    return new Draft(staged.definitionsOn(newer));
+  }
+
+  public void startStatement() {
+    statementNeeds.clear();
+  }
+
+  public void need(String user, Need need) {
+    statementNeeds.add(new UserNeed(user, need));
+  }
+
+  /** See {@link Transaction#noteRead} and {@link Transaction#relyOnAbsence}. */
+  public void noteRead(TableName table, boolean toInsertWhatIsMissing) {
+    if (toInsertWhatIsMissing) {
+      staged.relyOnAbsence(table);
+    } else {
+      staged.noteRead(table);
+    }
   }
 
   public long catalogVersion() {
@@ -57,7 +89,7 @@ public final class Work implements AutoCloseable {
   /** The way to stage changes to tables. */
   public Transaction changeTables() {
     writeHeldRows();
-    changed = true;
+    beginChange();
     return staged;
   }
 
@@ -67,9 +99,9 @@ public final class Work implements AutoCloseable {
 
   /** Appends rows that no statement can read until {@link #writeHeldRows} is called. */
   public void hold(Table table, Page rows) {
+    beginChange();
     if (held == null || !held.accepts(table)) {
       writeHeldRows();
-      changed = true;
       held = new HeldRows(table);
     }
     held.add(rows);
@@ -96,13 +128,16 @@ public final class Work implements AutoCloseable {
 
   public Mark mark() {
     writeHeldRows();
-    return new Mark(staged.savepoint(), changed, followUps.size());
+    return new Mark(staged.savepoint(), changed, followUps.size(), commitNeeds.size());
   }
 
   public void rollbackTo(Mark mark) {
     held = null;
     staged.rollbackTo(mark.savepoint());
     changed = mark.changed();
+    while (commitNeeds.size() > mark.needs()) {
+      commitNeeds.removeLast();
+    }
     followUps.subList(mark.followUps(), followUps.size()).clear();
   }
 
@@ -118,11 +153,7 @@ public final class Work implements AutoCloseable {
       return List.of();
     }
     writeHeldRows();
-    // A step also runs when it is staged, on a snapshot that may be older than what it checks.
-    var committing = new AtomicBoolean();
-    staged.update(latest -> committing.get() ? last.changeOf(latest) : Change.NONE);
-    committing.set(true);
-    long version = staged.commit().version();
+    long version = staged.commit(last::changeOf).version();
     List<Notice> warnings = new ArrayList<>();
     for (LongConsumer followUp : followUps) {
       try {
@@ -140,5 +171,19 @@ public final class Work implements AutoCloseable {
   @Override
   public void close() {
     staged.close();
+  }
+
+  private void beginChange() {
+    changed = true;
+    for (UserNeed each : statementNeeds) {
+      if (commitNeeds.add(each)) {
+        staged.require(
+            newer -> {
+              var catalog = new Draft(newer);
+              each.need().check(catalog, Principal.of(catalog, each.user()));
+            });
+      }
+    }
+    statementNeeds.clear();
   }
 }

@@ -1,21 +1,24 @@
 package dev.lanternfish.engine.ddl;
 
+import static dev.lanternfish.engine.catalog.RoleEntry.DAILY_MODEL_COST;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Options;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.AlterRole;
@@ -36,7 +39,6 @@ import java.util.function.UnaryOperator;
 
 /** Defines users and roles, and passes on the statements about privileges. */
 public final class AccessCommands {
-  private static final String DAILY_MODEL_COST = "daily_model_cost";
 
   private final Scope scope;
 
@@ -71,7 +73,7 @@ public final class AccessCommands {
   }
 
   private String create(CreateRole create) {
-    scope.principal().requireAdministrator("create roles");
+
     if (create.name().equals(Access.PUBLIC) || create.name().startsWith("pg_")) {
       throw new SqlException(
           SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
@@ -82,14 +84,14 @@ public final class AccessCommands {
   }
 
   private String alter(AlterRole alter) {
-    if (!isSelf(alter.name()) || !alter.attributes().keySet().equals(Set.of("password"))) {
-      scope.principal().requireAdministrator("alter a role, other than their own password");
-    }
     scope.change(
         catalog -> {
           catalog.update(
               Keyspace.ROLES, alter.name(), role -> withAttributes(role, alter.attributes()));
           requireAnAdministrator(catalog);
+          if ("false".equals(alter.attributes().get("login"))) {
+            JobOwners.cancelAll(catalog, alter.name());
+          }
         });
     return "ALTER ROLE";
   }
@@ -111,26 +113,29 @@ public final class AccessCommands {
     String value = alter.value();
     UnaryOperator<RoleEntry> update;
     if (alter.setting().equals(DAILY_MODEL_COST)) {
-      scope.principal().requireAdministrator("set spending limits");
+
       Double limit =
           new Options("role", value == null ? Map.of() : Map.of(DAILY_MODEL_COST, value))
               .optional(DAILY_MODEL_COST, Quantities::amount)
               .orElse(null);
       update = role -> role.withDailyModelCost(limit);
     } else {
-      if (!isSelf(alter.name())) {
-        scope.principal().requireAdministrator("alter other roles");
-      }
+
       Setting setting = Setting.named(alter.setting());
-      String parsed = value == null ? Settings.DEFAULT.get(setting) : setting.parse(value);
-      update = role -> role.withSettings(role.settings().with(setting, parsed));
+      String parsed = value == null ? null : setting.parse(value);
+      update =
+          role ->
+              role.withSettings(
+                  parsed == null
+                      ? role.settings().without(setting)
+                      : role.settings().with(setting, parsed));
     }
     scope.change(catalog -> catalog.update(Keyspace.ROLES, alter.name(), update));
     return "ALTER ROLE";
   }
 
   private String drop(DropRoles drop) {
-    scope.principal().requireAdministrator("drop roles");
+
     for (String name : drop.names()) {
       if (isSelf(name)) {
         throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
@@ -148,6 +153,10 @@ public final class AccessCommands {
     requireUnused(catalog, name, Keyspace.SCHEMAS, SchemaEntry::access, SchemaEntry::name);
     requireUnused(catalog, name, Keyspace.RELATIONS, RelationEntry::access, RelationEntry::name);
     requireUnused(catalog, name, Keyspace.MODELS, ModelEntry::access, ModelEntry::name);
+    String nobody = name + " (dropped)";
+    JobOwners.cancelAll(catalog, name);
+    JobOwners.reassign(catalog, name, nobody);
+    DroppedRelation.changeAll(catalog, access -> access.without(name, nobody));
     for (RoleEntry member : catalog.list(Keyspace.ROLES)) {
       if (member.memberOf().contains(name)) {
         catalog.put(
@@ -186,7 +195,7 @@ public final class AccessCommands {
       List<String> roles,
       List<String> members,
       BiFunction<Set<String>, Set<String>, Set<String>> combine) {
-    scope.principal().requireAdministrator("grant and revoke roles");
+
     scope.change(
         catalog -> {
           roles.forEach(role -> catalog.require(Keyspace.ROLES, role));

@@ -2,7 +2,6 @@ package dev.lanternfish.engine.ddl;
 
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
@@ -11,8 +10,9 @@ import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 
-/** Grants and revokes privileges on the objects that the user owns. */
+/** Grants and revokes privileges . */
 final class Grants {
   private final Scope scope;
 
@@ -30,16 +30,12 @@ final class Grants {
 
   private void change(
       Securable on, List<String> grantees, BiFunction<Access, String, Access> change) {
-    Principal principal = scope.principal();
+
     for (String grantee : grantees) {
       if (!grantee.equals(Access.PUBLIC)) {
         scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
       }
-      AccessUpdate update =
-          (access, kind, name) -> {
-            principal.requireOwner(access, kind, name);
-            return change.apply(access, grantee);
-          };
+      UnaryOperator<Access> update = access -> change.apply(access, grantee);
       switch (on) {
         case Securable.Tables tables ->
             tables.names().forEach(name -> changeRelation(scope.names().require(name), update));
@@ -56,30 +52,21 @@ final class Grants {
     }
   }
 
-  private void changeRelation(RelationEntry relation, AccessUpdate update) {
-    scope.changeRelation(
-        relation, old -> old.withAccess(update.apply(old.access(), old.kind(), old.name())));
+  private void changeRelation(RelationEntry relation, UnaryOperator<Access> update) {
+    scope.changeRelation(relation, old -> old.withAccess(update.apply(old.access())));
   }
 
-  private void changeModel(String name, AccessUpdate update) {
+  private void changeModel(String name, UnaryOperator<Access> update) {
     scope.change(
         catalog ->
             catalog.update(
-                Keyspace.MODELS,
-                name,
-                old -> old.withAccess(update.apply(old.access(), "model", name))));
+                Keyspace.MODELS, name, old -> old.withAccess(update.apply(old.access()))));
   }
 
-  private void changeSchema(String name, AccessUpdate update) {
+  private void changeSchema(String name, UnaryOperator<Access> update) {
     scope.change(
         catalog ->
             catalog.update(
-                Keyspace.SCHEMAS,
-                name,
-                old -> new SchemaEntry(name, update.apply(old.access(), "schema", name))));
-  }
-
-  private interface AccessUpdate {
-    Access apply(Access access, String kind, String name);
+                Keyspace.SCHEMAS, name, old -> new SchemaEntry(name, update.apply(old.access()))));
   }
 }

@@ -39,7 +39,7 @@ public final class ModelCommands {
 
   /** Returns the command's tag. */
   public String run(ModelStatement statement) {
-    scope.principal().requireAdministrator("define gateways and models");
+
     return switch (statement) {
       case CreateGateway create -> createGateway(create);
       case AlterGateway alter -> alterGateway(alter);

@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
@@ -15,7 +16,6 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
@@ -121,7 +121,7 @@ public final class RelationCommands {
   void drop(SchemaStatement.DropRelations drop) {
     List<RelationEntry> relations = new ArrayList<>();
     for (QualifiedName name : drop.names()) {
-      owned(name, drop.ifExists())
+      find(name, drop.ifExists())
           .ifPresent(
               relation -> {
                 requireKind(relation, drop.kind());
@@ -158,8 +158,7 @@ public final class RelationCommands {
     }
     work.change(
         catalog -> {
-          all.forEach(
-              relation -> catalog.remove(Keyspace.RELATIONS, catalog.latest(relation).key()));
+          all.forEach(relation -> DroppedRelation.drop(catalog, catalog.latest(relation)));
           all.forEach(
               relation ->
                   Dependents.requireNone(
@@ -177,13 +176,13 @@ public final class RelationCommands {
 
   void truncate(SchemaStatement.Truncate truncate) {
     for (QualifiedName name : truncate.names()) {
-      TableName table = scope.names().require(name, Privilege.TRUNCATE).tableName();
+      TableName table = scope.names().require(name).tableName();
       scope.transaction().changeTables().truncate(table);
     }
   }
 
   void comment(SchemaStatement.Comment comment) {
-    RelationEntry relation = owned(comment.relation(), false).orElseThrow();
+    RelationEntry relation = scope.names().require(comment.relation());
     String column = requireNonNullElse(comment.column(), "");
     if (!column.isEmpty()
         && StatementCatalog.columns(scope, relation).stream()
@@ -193,16 +192,14 @@ public final class RelationCommands {
     scope.changeRelation(relation, entry -> entry.withComment(column, comment.text()));
   }
 
-  /** A relation that the user owns, or nothing if IF EXISTS applies. */
-  Optional<RelationEntry> owned(QualifiedName name, boolean ifExists) {
+  /** A relation, or nothing if IF EXISTS applies. */
+  Optional<RelationEntry> find(QualifiedName name, boolean ifExists) {
     if (scope.skips(
         ifExists && scope.names().find(name).isEmpty(),
         () -> Keyspace.RELATIONS.missing(name.toString()))) {
       return Optional.empty();
     }
-    RelationEntry relation = scope.names().require(name);
-    scope.principal().requireOwner(relation);
-    return Optional.of(relation);
+    return Optional.of(scope.names().require(name));
   }
 
   static void requireKind(RelationEntry relation, RelationKind kind) {

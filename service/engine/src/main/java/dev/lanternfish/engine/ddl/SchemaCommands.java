@@ -35,9 +35,7 @@ public final class SchemaCommands {
       case SchemaStatement.Compact compact ->
           done(
               "VACUUM",
-              () ->
-                  new TableRewrites(scope)
-                      .compact(relations.owned(compact.name(), false).orElseThrow()));
+              () -> new TableRewrites(scope).compact(scope.names().require(compact.name())));
       case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
       case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
     };
@@ -50,7 +48,7 @@ public final class SchemaCommands {
 
   private void alter(SchemaStatement.AlterRelation alter) {
     new RelationCommands(scope)
-        .owned(alter.name(), alter.ifExists())
+        .find(alter.name(), alter.ifExists())
         .ifPresent(
             relation -> {
               // As in PostgreSQL, ALTER TABLE may name a view too.
@@ -66,9 +64,6 @@ public final class SchemaCommands {
     if (scope.skipsExisting(create.ifNotExists(), Keyspace.SCHEMAS, name)) {
       return;
     }
-    if (!name.equals(scope.user())) {
-      scope.principal().requireAdministrator("create a schema that is not named after them");
-    }
     if (name.startsWith("pg_") || BuiltInTables.isSchema(name)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"");
     }
@@ -81,9 +76,7 @@ public final class SchemaCommands {
       if (scope.skipsMissing(drop.ifExists(), Keyspace.SCHEMAS, name)) {
         continue;
       }
-      scope
-          .principal()
-          .requireOwner(scope.catalog().require(Keyspace.SCHEMAS, name).access(), "schema", name);
+      scope.catalog().require(Keyspace.SCHEMAS, name);
       if (drop.cascade()) {
         new RelationCommands(scope)
             .announceCascade(RelationCommands.dropContents(scope.transaction(), name));

@@ -55,7 +55,7 @@ final class ViewCommands {
 
   private void replace(RelationEntry old, RelationEntry.View view) {
     RelationCommands.requireKind(old, RelationKind.VIEW);
-    scope.principal().requireOwner(old);
+
     List<Column> kept = ((RelationEntry.View) old.body()).columns();
     if (Collections.indexOfSubList(view.columns(), kept) != 0) {
       throw new SqlException(

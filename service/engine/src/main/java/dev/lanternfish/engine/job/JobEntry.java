@@ -60,6 +60,11 @@ public record JobEntry(
         null);
   }
 
+  JobEntry ownedBy(String heir) {
+    return new JobEntry(
+        name, queryId, heir, submitted, state, epoch + 1, holder, progress, failure, ended);
+  }
+
   JobEntry committed() {
     return ended(State.COMMITTED, null);
   }

@@ -3,7 +3,11 @@ package dev.lanternfish.engine.query;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.tables.TableName;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -15,6 +19,8 @@ final class BindingEffects {
   /** The gateways of the models that the statement names. */
   final Set<String> gateways = new HashSet<>();
 
+  private final Set<TableName> read = new HashSet<>();
+  private final Set<TableName> insertedInto = new HashSet<>();
   private boolean hasActions;
   private boolean acting;
 
@@ -22,6 +28,21 @@ final class BindingEffects {
   boolean mayAct() {
     hasActions = true;
     return acting;
+  }
+
+  void use(RelationEntry relation, Privilege privilege) {
+    if (relation.body() instanceof RelationEntry.Stored) {
+      if (privilege == Privilege.SELECT) {
+        read.add(relation.tableName());
+      } else if (privilege == Privilege.INSERT) {
+        insertedInto.add(relation.tableName());
+      }
+    }
+  }
+
+  /** A statement that reads the table that it inserts into is taken to insert what is missing. */
+  void noteReads(Work work) {
+    read.forEach(table -> work.noteRead(table, insertedInto.contains(table)));
   }
 
   /** Returns whether the statement must be bound again, which then performs its actions. */

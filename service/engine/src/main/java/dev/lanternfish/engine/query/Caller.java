@@ -27,7 +27,7 @@ public interface Caller {
 
   Work work();
 
-  /** Where roles and models are read: a job takes today's, whatever snapshot its tables have. */
+  /** Where roles, grants and models are read: the newest, whatever snapshot the tables have. */
   Draft definitions();
 
   /** The files found for each call of a {@code read_} function, which a job keeps. */

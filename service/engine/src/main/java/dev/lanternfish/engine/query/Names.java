@@ -1,10 +1,12 @@
 package dev.lanternfish.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
@@ -32,15 +34,14 @@ public final class Names {
   /** The schemas of the search path that exist and that the user may use. */
   public List<String> searchPath() {
     Draft catalog = scope.catalog();
+    Draft definitions = scope.caller().definitions();
     Principal principal = scope.principal();
     return scope.caller().settings().searchPath(scope.user()).stream()
         .filter(
             name ->
                 BuiltInTables.isSchema(name)
-                    || catalog
-                        .get(Keyspace.SCHEMAS, name)
-                        .filter(schema -> principal.may(Privilege.USAGE, schema.access()))
-                        .isPresent())
+                    || (catalog.contains(Keyspace.SCHEMAS, name)
+                        && new Need.OnSchema(name, Privilege.USAGE).isMet(definitions, principal)))
         .distinct()
         .toList();
   }
@@ -63,7 +64,8 @@ public final class Names {
             full ->
                 BuiltInTables.find(full).isPresent()
                     || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
-        .findFirst();
+        .findFirst()
+        .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()));
   }
 
   /** A table or view that a user made. */
@@ -81,12 +83,6 @@ public final class Names {
     return find(name).orElseThrow(() -> Keyspace.RELATIONS.missing(name.toString()));
   }
 
-  public RelationEntry require(QualifiedName name, Privilege privilege) {
-    RelationEntry relation = require(name);
-    scope.principal().require(privilege, relation.access(), relation.kind(), relation.name());
-    return relation;
-  }
-
   /** The full name of a relation that is to be made, if the user may make it there. */
   public QualifiedName forCreation(QualifiedName name, boolean temporary) {
     String written = name.schema() == null ? null : usable(name.schema());
@@ -102,8 +98,8 @@ public final class Names {
     if (BuiltInTables.isSchema(schema)) {
       throw builtIn(schema);
     }
-    Access access = scope.catalog().require(Keyspace.SCHEMAS, schema).access();
-    scope.principal().require(Privilege.CREATE, access, "schema", schema);
+    scope.catalog().require(Keyspace.SCHEMAS, schema);
+    scope.require(new Need.OnSchema(schema, Privilege.CREATE));
     return new QualifiedName(schema, name.name());
   }
 
@@ -115,11 +111,9 @@ public final class Names {
     if (schema.equals(TEMPORARY_ALIAS)) {
       return temporarySchema();
     }
-    scope
-        .catalog()
-        .get(Keyspace.SCHEMAS, schema)
-        .ifPresent(
-            entry -> scope.principal().require(Privilege.USAGE, entry.access(), "schema", schema));
+    if (!BuiltInTables.isSchema(schema)) {
+      scope.require(new Need.OnSchema(schema, Privilege.USAGE));
+    }
     return schema;
   }
 

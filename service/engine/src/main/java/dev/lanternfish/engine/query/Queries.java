@@ -58,7 +58,11 @@ public final class Queries {
         () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
     BoundStatement bound = bind.get();
     boolean stale = !LiteralRows.isInsertOf(bound) && scope.transaction().writeHeldRows();
-    return effects.prepare(scope, bound) || stale ? bind.get() : bound;
+    if (effects.prepare(scope, bound) || stale) {
+      bound = bind.get();
+    }
+    effects.noteReads(scope.transaction());
+    return bound;
   }
 
   /** Runs a query for its pages. */

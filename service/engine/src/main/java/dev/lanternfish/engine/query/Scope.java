@@ -10,6 +10,7 @@ import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
@@ -28,6 +29,21 @@ public record Scope(
 
   public Principal principal() {
     return Principal.of(caller.definitions(), user());
+  }
+
+  /**
+   * Fails with 42501 unless the newest catalog allows this. It is checked again while the statement
+   * runs, at each fetch, and at the commit if the statement writes.
+   */
+  public void require(Need need) {
+    Draft definitions = caller.definitions();
+    need.check(definitions, Principal.of(definitions, user()));
+    transaction().need(user(), need);
+    // What rests on the transaction's own changes cannot be checked from outside it.
+    var committed = new Draft(services.catalog().cached());
+    if (!transaction().hasChanges() || need.isMet(committed, Principal.of(committed, user()))) {
+      activity.need(need);
+    }
   }
 
   public Work transaction() {

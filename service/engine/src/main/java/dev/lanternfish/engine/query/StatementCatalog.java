@@ -13,7 +13,7 @@ import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
-import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
@@ -42,8 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** The catalog as the binder sees it, for a statement or for the query of a view in it. */
 public final class StatementCatalog implements CatalogView {
   private final Scope scope;
-  private final Principal principal;
-  private final RelationEntry.@Nullable View view;
+
+  /** The view whose query is being bound, if any. */
+  private final @Nullable RelationEntry inside;
+
   private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
 
@@ -52,15 +54,13 @@ public final class StatementCatalog implements CatalogView {
   }
 
   StatementCatalog(Scope scope, BindingEffects effects) {
-    this(scope, scope.principal(), null, effects);
+    this(scope, null, effects);
   }
 
-  private StatementCatalog(
-      Scope scope, Principal principal, RelationEntry.@Nullable View view, BindingEffects effects) {
+  private StatementCatalog(Scope scope, @Nullable RelationEntry inside, BindingEffects effects) {
     this.scope = scope;
     this.effects = effects;
-    this.principal = principal;
-    this.view = view;
+    this.inside = inside;
   }
 
   /** The relations that have been looked up here, leaving out those inside views. */
@@ -70,7 +70,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
-    if (view != null) {
+    if (inside != null && inside.body() instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
@@ -178,7 +178,8 @@ public final class StatementCatalog implements CatalogView {
   public void checkPrivilege(Relation relation, Privilege privilege) {
     if (BuiltInTables.find(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
-      principal.require(privilege, entry.access(), entry.kind(), entry.name());
+      require(new Need.OnRelation(entry, privilege));
+      effects.use(entry, privilege);
     } else if (privilege != Privilege.SELECT) {
       throw Names.builtIn(relation.name().toString());
     }
@@ -186,12 +187,11 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public CatalogView insideView(Relation.View inner) {
-    RelationEntry entry = entry(inner.name());
-    return new StatementCatalog(
-        scope,
-        Principal.of(scope.catalog(), entry.access().owner()),
-        (RelationEntry.View) entry.body(),
-        effects);
+    return new StatementCatalog(scope, entry(inner.name()), effects);
+  }
+
+  private void require(Need need) {
+    scope.require(inside == null ? need : new Need.InView(inside, need));
   }
 
   /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */
@@ -200,7 +200,7 @@ public final class StatementCatalog implements CatalogView {
     Draft definitions = scope.caller().definitions();
     ModelEntry entry =
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
-    scope.principal().require(Privilege.USAGE, entry.access(), "model", entry.name());
+    scope.require(new Need.OnModel(entry.name(), Privilege.USAGE));
     Model model = entry.resolve(definitions);
     effects.gateways.add(model.gateway().name());
     return model;
@@ -220,7 +220,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public ScanSource files(String format, String path, Map<String, String> options) {
-    principal.requireAdministrator("read server-side files");
+    require(new Need.Administrator("read server-side files"));
     return pinnedFiles(format, path, options);
   }
 

@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.access.Authorizer;
 import dev.lanternfish.engine.ddl.AccessCommands;
 import dev.lanternfish.engine.ddl.ModelCommands;
 import dev.lanternfish.engine.ddl.SchemaCommands;
@@ -111,6 +112,7 @@ final class Dispatcher {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
     }
+    Authorizer.authorize(scope, statement);
     return switch (statement) {
       case DataStatement.Query query -> new Queries(scope).select(query, maxRows);
       case DataStatement write -> new Result.Command(new Writes(scope).run(write));

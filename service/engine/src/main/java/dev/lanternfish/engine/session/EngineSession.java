@@ -20,6 +20,7 @@ import dev.lanternfish.pgwire.Format;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.Statement;
@@ -39,7 +40,10 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   record Prepared(@Nullable Statement statement, Signature signature) {}
 
   private final Services services;
-  private final String user;
+  private final Login login;
+  private final Instant connected = Instant.now();
+  private final Idleness idleness = new Idleness(this::terminate);
+  private final TemporaryTables temporaries;
   private final CancelKey key;
   private final Client client;
   private final Runnable onClose;
@@ -53,18 +57,20 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   EngineSession(
       Services services,
       Jobs jobs,
+      Login login,
       SessionSettings settings,
       CancelKey key,
       Client client,
       Runnable onClose) {
     this.services = services;
-    this.user = settings.initial().get(Setting.SESSION_AUTHORIZATION);
+    this.login = login;
+    temporaries = new TemporaryTables(key.processId());
     this.key = key;
     this.client = client;
     this.onClose = onClose;
-    transaction = new TransactionBlock(services::begin, this, settings);
+    transaction = new TransactionBlock(services, this, settings);
     dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
-    runner = new PortalRunner(this, services.activities(), client, dispatcher);
+    runner = new PortalRunner(this, transaction, services.activities(), client, dispatcher);
     statements =
         new Registry<>(
             "prepared statement",
@@ -78,7 +84,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void query(String sql) {
-    runner.requestBegun();
+    requestBegun();
     statements.remove("");
     portals.remove("");
     List<Statement> script = SqlParser.parse(sql);
@@ -88,16 +94,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     for (Iterator<Statement> rest = script.iterator(); rest.hasNext(); ) {
       Statement statement = rest.next();
       transaction.checkMayRun(statement);
-      runner.run(
-          new Portal(statement, List.of(), null),
-          Long.MAX_VALUE,
-          rest.hasNext() ? () -> {} : transaction::commitIfImplicit);
+      runner.run(new Portal(statement, List.of(), null), Long.MAX_VALUE, () -> !rest.hasNext());
     }
   }
 
   @Override
   public void prepare(String name, String sql, List<SqlType> declaredTypes) {
-    runner.requestBegun();
+    requestBegun();
     List<Statement> script = SqlParser.parse(sql);
     if (script.size() > 1) {
       throw new SqlException(
@@ -121,7 +124,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void bind(
       String portal, String statement, List<Expr.Constant> parameters, List<Format> formats) {
-    runner.requestBegun();
+    requestBegun();
     Prepared prepared = statements.get(statement);
     transaction.checkMayRun(prepared.statement());
     RowShape shape =
@@ -136,10 +139,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void execute(String name, long maxRows) {
-    runner.requestBegun();
+    requestBegun();
     Portal portal = portals.get(name);
     transaction.checkMayRun(portal.statement());
-    runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, () -> {});
+    runner.run(
+        portal,
+        maxRows == 0 ? Long.MAX_VALUE : maxRows,
+        () -> portal.shape().isEmpty() && client.syncFollows());
   }
 
   @Override
@@ -154,12 +160,25 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void sync() {
-    transaction.commitIfImplicit();
+    idleness.end();
+    runner.commitIfImplicit();
   }
 
   @Override
   public void requestAnswered() {
     runner.requestAnswered();
+    if (transaction.isOpen()) {
+      idleness.inTransaction(
+          status() == Status.FAILED,
+          settings().duration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
+    } else {
+      idleness.outsideTransaction();
+    }
+  }
+
+  private void requestBegun() {
+    idleness.end();
+    runner.requestBegun();
   }
 
   @Override
@@ -174,14 +193,16 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
             SqlState.QUERY_CANCELED, "canceling statement because its connection closed"));
   }
 
-  void terminate() {
-    abandon();
-    client.disconnect();
+  /** Stops what runs, tells the client why, and drops it. Any thread may call this. */
+  void terminate(SqlException reason) {
+    runner.abandon(reason);
+    client.disconnect(reason);
   }
 
   @Override
   public void close() {
     try {
+      idleness.end();
       abandon();
       transaction.rollBack();
     } finally {
@@ -211,7 +232,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public String user() {
-    return user;
+    return login.user();
   }
 
   @Override
@@ -241,7 +262,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public Draft definitions() {
-    return work().catalog();
+    return transaction.definitions();
   }
 
   @Override
@@ -269,8 +290,50 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public void checkMayCommit() {
+  public void checkNotStopped() {
     runner.checkNotStopped();
+  }
+
+  @Override
+  public void checkSession(Draft committed) {
+    Optional<SqlException> refusal = login.refusal(committed).or(() -> temporaries.loss(committed));
+    if (refusal.isPresent()) {
+      terminate(refusal.get());
+      throw refusal.get();
+    }
+  }
+
+  @Override
+  public void committed(Draft staged) {
+    temporaries.remember(staged);
+  }
+
+  /** Fails unless a statement that began earlier is still allowed. */
+  void checkMayResume(Activity activity) {
+    checkSession(new Draft(services.catalog().snapshot()));
+    activity.cancelUnlessAllowed(services.catalog()::cached);
+    activity.checkNotCancelled();
+  }
+
+  Login login() {
+    return login;
+  }
+
+  Client client() {
+    return client;
+  }
+
+  SessionInfo info() {
+    Idleness.State state = idleness.state();
+    return new SessionInfo(
+        processId(),
+        user(),
+        client.address(),
+        settings().get(Setting.APPLICATION_NAME),
+        state.name(),
+        state.since(),
+        connected,
+        services.coordinators().self().name());
   }
 
   @Override

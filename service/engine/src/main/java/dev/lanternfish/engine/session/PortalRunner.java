@@ -25,11 +25,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a session's portals, one at a time, and sends their results. */
 final class PortalRunner {
   private final EngineSession session;
+  private final TransactionBlock transaction;
   private final Activities activities;
   private final Client client;
   private final Dispatcher dispatcher;
@@ -40,7 +43,13 @@ final class PortalRunner {
   /** While the client waits, this takes a cancel, even one that comes between two statements. */
   private volatile @Nullable CompletableFuture<SqlException> request;
 
-  PortalRunner(EngineSession session, Activities activities, Client client, Dispatcher dispatcher) {
+  PortalRunner(
+      EngineSession session,
+      TransactionBlock transaction,
+      Activities activities,
+      Client client,
+      Dispatcher dispatcher) {
+    this.transaction = transaction;
     this.session = session;
     this.activities = activities;
     this.client = client;
@@ -49,9 +58,9 @@ final class PortalRunner {
 
   /**
    * @param maxRows {@code Long.MAX_VALUE} for all
-   * @param beforeCompletion runs before the client hears that the statement is complete
+   * @param isLast whether a transaction outside BEGIN commits before the client hears of the end
    */
-  void run(Portal portal, long maxRows, Runnable beforeCompletion) {
+  void run(Portal portal, long maxRows, BooleanSupplier isLast) {
     Statement statement = portal.statement();
     if (statement == null) {
       client.emptyQuery();
@@ -63,18 +72,12 @@ final class PortalRunner {
     Optional<String> tag;
     try (var _ = new Watch(activity, session.settings(), this::sendAtOnce)) {
       checkNotStopped();
-      boolean described = portal.shape().isPresent();
-      Result result = resumed ? portal.cursor().rows() : open(portal, statement, maxRows);
-      if (!described) {
-        portal.shape().ifPresent(client::describe);
+      if (resumed) {
+        session.checkMayResume(activity);
       }
-      tag =
-          switch (result) {
-            case Result.Command command -> Optional.of(command.tag());
-            case Result.Rows _ -> send(portal, activity, maxRows);
-          };
+      transaction.rerun().begin(statement);
+      tag = persist(activity, () -> attempt(portal, resumed, maxRows, isLast));
       if (tag.isPresent()) {
-        beforeCompletion.run();
         end(portal);
       }
     } catch (RuntimeException | Error e) {
@@ -84,6 +87,64 @@ final class PortalRunner {
       current = null;
     }
     tag.ifPresentOrElse(client::complete, client::suspend);
+  }
+
+  /** Commits the transaction, unless it is inside BEGIN. */
+  void commitIfImplicit() {
+    if (transaction.isOpen() && transaction.status() == Session.Status.IDLE) {
+      var activity = new Activity(session.user(), "");
+      current = activity;
+      try {
+        persist(
+            activity,
+            () -> {
+              transaction.commitIfImplicit();
+              return true;
+            });
+      } finally {
+        current = null;
+        activities.end(activity, null);
+      }
+    }
+  }
+
+  private Optional<String> attempt(
+      Portal portal, boolean resumed, long maxRows, BooleanSupplier isLast) {
+    Statement statement = requireNonNull(portal.statement());
+    boolean described = portal.shape().isPresent();
+    Result result = resumed ? portal.cursor().rows() : open(portal, statement, maxRows);
+    if (!described) {
+      portal.shape().ifPresent(client::describe);
+    }
+    Optional<String> tag =
+        switch (result) {
+          case Result.Command command -> Optional.of(command.tag());
+          case Result.Rows _ -> send(portal, requireNonNull(portal.activity()), maxRows);
+        };
+    if (tag.isPresent() && isLast.getAsBoolean()) {
+      transaction.commitIfImplicit();
+    } else if (tag.isPresent()) {
+      transaction
+          .rerun()
+          .add(
+              new Rerun.Told(statement, portal.parameters(), transaction.allSettings(), tag.get()));
+    }
+    return tag;
+  }
+
+  private <T> T persist(Activity activity, Supplier<T> step) {
+    return transaction
+        .rerun()
+        .persist(
+            activity,
+            step,
+            transaction::closeWork,
+            told -> transaction.withSettings(told.settings(), () -> repeat(activity, told)));
+  }
+
+  private String repeat(Activity activity, Rerun.Told told) {
+    Scope scope = session.startStatement(activity, told.parameters());
+    return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
   }
 
   /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */
@@ -119,6 +180,7 @@ final class PortalRunner {
     Cursor cursor = portal.cursor();
     Activity activity = requireNonNull(portal.activity());
     requireNonNull(current).standFor(activity);
+    session.checkMayResume(activity);
     RowStream rows = cursor.take(count);
     return () -> {
       try {
@@ -175,7 +237,9 @@ final class PortalRunner {
 
   /** Cancels this statement and every later one. */
   void abandon(SqlException reason) {
-    abandoned = reason;
+    if (abandoned == null) {
+      abandoned = reason;
+    }
     cancel(reason);
   }
 
@@ -208,7 +272,7 @@ final class PortalRunner {
     Scope scope = session.startStatement(requireNonNull(portal.activity()), portal.parameters());
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
-      if (portal.shape().filter(told -> !sameTypes(told.columns(), rows.columns())).isPresent()) {
+      if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {
         throw new StaleStatementException();
       }
       portal.open(rows);
@@ -216,9 +280,9 @@ final class PortalRunner {
     return result;
   }
 
-  private static boolean sameTypes(List<Column> told, List<Column> actual) {
-    return Lists.transform(told, column -> column.type().oid())
-        .equals(Lists.transform(actual, column -> column.type().oid()));
+  private static boolean sameColumns(List<Column> told, List<Column> actual) {
+    return Lists.transform(told, column -> List.of(column.name(), column.type().oid()))
+        .equals(Lists.transform(actual, column -> List.of(column.name(), column.type().oid())));
   }
 
   /** Returns the tag, or nothing if the row limit was reached. */

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -21,8 +23,8 @@ import java.util.regex.Pattern;
 record SessionSettings(Settings initial, Settings kept, Settings effective) {
   private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
-  /** From a user's own defaults, and then the parameters of the start-up message. */
-  static SessionSettings atLogin(RoleEntry user, Map<String, String> startup) {
+  /** From the defaults of a user's roles, then their own, then the start-up message's. */
+  static SessionSettings atLogin(Draft catalog, RoleEntry user, Map<String, String> startup) {
     Map<String, String> given = new LinkedHashMap<>(startup);
     String options = requireNonNullElse(given.remove("options"), "");
     if (!OPTION.matcher(options).replaceAll("").isBlank()) {
@@ -37,7 +39,7 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
                     option.group(1).replace('-', '_'),
                     option.group(2).replaceAll("\\\\(.)", "$1")));
     Settings settings =
-        user.settings()
+        defaults(catalog, user)
             .with(Setting.SESSION_AUTHORIZATION, user.name())
             .with(Setting.IS_SUPERUSER, user.superuser() ? "on" : "off");
     for (var entry : given.entrySet()) {
@@ -45,6 +47,15 @@ record SessionSettings(Settings initial, Settings kept, Settings effective) {
       settings = settings.with(setting, setting.parse(entry.getValue()));
     }
     return new SessionSettings(settings, settings, settings);
+  }
+
+  /** A nearer role overrides a farther one, and among equals the last by name wins. */
+  private static Settings defaults(Draft catalog, RoleEntry role) {
+    return role.memberOf().stream()
+        .sorted()
+        .map(group -> defaults(catalog, catalog.require(Keyspace.ROLES, group)))
+        .reduce(Settings.DEFAULT, Settings::withAll)
+        .withAll(role.settings());
   }
 
   SessionSettings with(Setting setting, String value, boolean local) {

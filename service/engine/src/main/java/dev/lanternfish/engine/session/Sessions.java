@@ -1,8 +1,9 @@
 package dev.lanternfish.engine.session;
 
-import com.google.common.primitives.Ints;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Activity;
@@ -16,6 +17,7 @@ import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
+import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.Session;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -34,25 +36,30 @@ public final class Sessions {
   private static final Logger LOG = LoggerFactory.getLogger(Sessions.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** About a second, counted in polls so that it stretches when the node is starved. */
-  private static final int OVERTAKING_POLLS = 50;
+  /** Others leave these connections to administrators, and one user takes at most half. */
+  private static final int RESERVED_CONNECTIONS = 20;
 
-  private static final Duration OVERTAKING_POLL = Duration.ofMillis(20);
-
+  private static final int CANCEL_POLLS = 200;
+  private static final Duration CANCEL_POLL = Duration.ofMillis(10);
   private static final Method<CancelKey, Boolean> CANCEL =
       new Method<>("sessions.cancel", CancelKey.class, Boolean.class, Coordinators.TIMEOUT);
-  private static final Method<Boolean, int[]> LIST =
-      new Method<>("sessions.list", Boolean.class, int[].class, Coordinators.TIMEOUT);
 
   private final Services services;
   private final Jobs jobs;
   private final Map<Integer, EngineSession> open = new ConcurrentHashMap<>();
 
+  /** The temporary schemas that had no session at the last clean-up. */
+  private Set<String> unclaimed = Set.of();
+
   public Sessions(Services services, Jobs jobs) {
     this.services = services;
     this.jobs = jobs;
     services.coordinators().answer(CANCEL, this::cancelLocal);
-    services.coordinators().answer(LIST, _ -> Ints.toArray(open.keySet()));
+    services
+        .coordinators()
+        .answer(
+            SessionInfo.LIST,
+            _ -> open.values().stream().map(EngineSession::info).toArray(SessionInfo[]::new));
     services.coordinators().answer(BackendSignal.METHOD, this::signalLocal);
   }
 
@@ -67,18 +74,52 @@ public final class Sessions {
     return session;
   }
 
-  private EngineSession create(String user, Map<String, String> startup, Client client) {
-    RoleEntry role = new Draft(services.catalog().cached()).require(Keyspace.ROLES, user);
-    SessionSettings settings = SessionSettings.atLogin(role, startup);
+  private synchronized EngineSession create(
+      String user, Map<String, String> startup, Client client) {
+    var catalog = new Draft(services.catalog().cached());
+    RoleEntry role = catalog.require(Keyspace.ROLES, user);
+    var login = Login.of(role);
+    requireRoom(login);
+    SessionSettings settings = SessionSettings.atLogin(catalog, role, startup);
     // Drawn at random, so that coordinators need not agree on the numbers.
     int processId = RANDOM.nextInt(1, Integer.MAX_VALUE);
     var key = new CancelKey(processId, RANDOM.nextInt());
-    var session = new EngineSession(services, jobs, settings, key, client, () -> closed(processId));
+    var session =
+        new EngineSession(services, jobs, login, settings, key, client, () -> closed(processId));
     if (open.putIfAbsent(processId, session) != null || hasTemporaryRelations(processId)) {
       open.remove(processId, session);
       return create(user, startup, client);
     }
     return session;
+  }
+
+  private void requireRoom(Login login) {
+    if (login.administrator()) {
+      return;
+    }
+    if (open.size() >= PgServer.MAX_CONNECTIONS - RESERVED_CONNECTIONS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "the remaining connections are reserved for administrators");
+    }
+    if (open.values().stream().filter(other -> other.login().equals(login)).count()
+        >= PgServer.MAX_CONNECTIONS / 2) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + login.user() + "\"");
+    }
+  }
+
+  /** Ends the sessions of the users who were dropped, or may no longer log in. */
+  public void endRevoked() {
+    List<EngineSession> sessions = List.copyOf(open.values());
+    var catalog = new Draft(services.catalog().cached());
+    sessions.stream()
+        .collect(Collectors.groupingBy(EngineSession::login))
+        .forEach(
+            (login, theirs) ->
+                login
+                    .refusal(catalog)
+                    .ifPresent(reason -> theirs.forEach(session -> session.terminate(reason))));
   }
 
   /** A load balancer may send the request to any coordinator, so it is passed on. */
@@ -88,7 +129,10 @@ public final class Sessions {
     }
   }
 
-  /** Drops the temporary relations of the sessions that died with their coordinator. */
+  /**
+   * Drops the temporary relations of the sessions that died with their coordinator. One that is
+   * merely paused is missing too, so they must have had no session at the last call either.
+   */
   public void dropOrphanedRelations() {
     Set<String> schemas =
         new Draft(services.catalog().snapshot())
@@ -96,14 +140,11 @@ public final class Sessions {
                 .filter(RelationEntry::temporary)
                 .map(RelationEntry::schema)
                 .collect(Collectors.toCollection(HashSet::new));
-    List<int[]> answers = services.coordinators().askAll(LIST, true);
-    if (answers.size() == services.coordinators().peers().size()) {
-      answers.stream()
-          .flatMapToInt(Arrays::stream)
-          .mapToObj(SchemaEntry::temporary)
-          .forEach(schemas::remove);
-      schemas.forEach(this::dropContents);
-    }
+    services.coordinators().askAll(SessionInfo.LIST, true).stream()
+        .flatMap(Arrays::stream)
+        .forEach(session -> schemas.remove(SchemaEntry.temporary(session.processId())));
+    Sets.intersection(schemas, unclaimed).forEach(this::dropContents);
+    unclaimed = schemas;
   }
 
   private boolean cancelLocal(CancelKey key) {
@@ -111,10 +152,13 @@ public final class Sessions {
     if (session == null || !session.cancelKey().equals(key)) {
       return false;
     }
-    // On a busy node a cancel can overtake its statement. A client waits for the cancel to end
-    // before it sends another statement, so one that begins meanwhile is the one that was meant.
-    for (int i = 0; i < OVERTAKING_POLLS && !session.runner().hasRequest(); i++) {
-      Uninterruptibles.sleepUninterruptibly(OVERTAKING_POLL);
+    // On a busy node a cancel can overtake a statement that has arrived and is not yet read.
+    // One that finds the connection quiet came too late, and must spare the next statement.
+    for (int i = 0; i < CANCEL_POLLS && !session.runner().hasRequest(); i++) {
+      if (session.client().isQuiet()) {
+        return true;
+      }
+      Uninterruptibles.sleepUninterruptibly(CANCEL_POLL);
     }
     session.runner().cancel(Activity.cancelledByUser());
     return true;
@@ -126,7 +170,9 @@ public final class Sessions {
       return false;
     }
     if (signal.terminate()) {
-      session.terminate();
+      session.terminate(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     } else {
       session.runner().cancel(Activity.cancelledByUser());
     }

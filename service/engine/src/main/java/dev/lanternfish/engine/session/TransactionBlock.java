@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -12,6 +14,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -28,7 +31,13 @@ final class TransactionBlock {
   /** What the block needs from its session. */
   interface Host {
     /** Throws if the client has gone or cancelled. It runs just before the commit point. */
-    void checkMayCommit();
+    void checkNotStopped();
+
+    /** Throws, and ends the session, unless it may go on under this catalog. */
+    void checkSession(Draft committed);
+
+    /** Takes the transaction's own view of the catalog. */
+    void committed(Draft staged);
 
     /** Counts the portals that the session has made. */
     long portalsMade();
@@ -39,18 +48,24 @@ final class TransactionBlock {
     void notice(Notice notice);
   }
 
-  private final Supplier<Work> begin;
+  private final Services services;
+  private final Rerun rerun = new Rerun();
   private final Host host;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Status status = Status.IDLE;
-  private SessionSettings settings;
+  private volatile SessionSettings settings;
   private SessionSettings settingsAtStart;
   private @Nullable Instant started;
   private @Nullable Work work;
+
+  /** Whether the running statement has yet to read the store. */
   private boolean stale;
 
-  TransactionBlock(Supplier<Work> begin, Host host, SessionSettings settings) {
-    this.begin = begin;
+  /** The newest catalog, as the running statement found it, if its snapshot is older. */
+  private @Nullable CatalogSnapshot newest;
+
+  TransactionBlock(Services services, Host host, SessionSettings settings) {
+    this.services = services;
     this.host = host;
     this.settings = settings;
     this.settingsAtStart = settings;
@@ -58,6 +73,29 @@ final class TransactionBlock {
 
   Status status() {
     return status;
+  }
+
+  boolean isOpen() {
+    return started != null;
+  }
+
+  Rerun rerun() {
+    return rerun;
+  }
+
+  SessionSettings allSettings() {
+    return settings;
+  }
+
+  /** Runs a statement again with the settings that it had. */
+  <T> T withSettings(SessionSettings earlier, Supplier<T> statement) {
+    SessionSettings now = settings;
+    settings = earlier;
+    try {
+      return statement.get();
+    } finally {
+      settings = now;
+    }
   }
 
   Settings settings() {
@@ -90,7 +128,11 @@ final class TransactionBlock {
       started = Instant.now().truncatedTo(ChronoUnit.MICROS);
       settings = settings.begun();
     }
-    stale = !settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+    stale = true;
+    newest = null;
+    if (work != null) {
+      work.startStatement();
+    }
   }
 
   Instant started() {
@@ -99,13 +141,25 @@ final class TransactionBlock {
 
   /** The store is read only once a statement needs the catalog. */
   Work work() {
+    if (work != null && !stale) {
+      return work;
+    }
     if (work == null) {
-      work = begin.get();
-    } else if (stale) {
+      work = services.begin();
+    } else if (settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
+      newest = services.catalog().snapshot();
+    } else {
       work.refresh();
     }
     stale = false;
+    host.checkSession(new Draft(services.catalog().cached()));
     return work;
+  }
+
+  /** See {@link Caller#definitions}. */
+  Draft definitions() {
+    Work current = work();
+    return newest == null ? current.catalog() : current.definitionsOn(newest);
   }
 
   /** Fails in a transaction that has failed, unless the statement ends it. */
@@ -217,8 +271,17 @@ final class TransactionBlock {
 
   private void commitWork() {
     if (work != null) {
-      List<Notice> warnings = work.commit(_ -> host.checkMayCommit());
+      List<Notice> warnings =
+          work.commit(
+              _ -> {
+                host.checkNotStopped();
+                host.checkSession(new Draft(services.catalog().cached()));
+              });
+      if (work.hasChanges()) {
+        host.committed(work.catalog());
+      }
       closeWork();
+      rerun.clear();
       warnings.forEach(host::notice);
     }
   }
@@ -226,13 +289,16 @@ final class TransactionBlock {
   private void end() {
     host.closePortalsAfter(0);
     closeWork();
+    rerun.clear();
     savepoints.clear();
     settingsAtStart = settings;
     started = null;
     status = Status.IDLE;
   }
 
-  private void closeWork() {
+  /** Discards what is staged. The next statement takes a new snapshot. */
+  void closeWork() {
+    newest = null;
     if (work != null) {
       work.close();
       work = null;

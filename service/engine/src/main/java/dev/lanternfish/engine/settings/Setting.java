@@ -24,7 +24,7 @@ public enum Setting {
   // Nothing takes a lock, so no lock wait can pass this limit.
   LOCK_TIMEOUT("lock_timeout", "0", SettingValues::duration),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
-      "idle_in_transaction_session_timeout", "0", SettingValues.only("0")),
+      "idle_in_transaction_session_timeout", "10min", SettingValues::duration),
   // There is no compiler to turn off, but asyncpg does so before it looks up a type.
   JIT("jit", "off", SettingValues::onOff),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256")),

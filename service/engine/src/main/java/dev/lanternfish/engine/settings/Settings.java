@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.settings;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.expr.value.Zones;
 import java.time.Duration;
@@ -32,6 +33,17 @@ public record Settings(Map<Setting, String> values) {
   public Settings with(Setting setting, String value) {
     Map<Setting, String> changed = new TreeMap<>(values);
     changed.put(setting, value);
+    return new Settings(changed);
+  }
+
+  public Settings without(Setting setting) {
+    return new Settings(new TreeMap<>(Maps.filterKeys(values, other -> other != setting)));
+  }
+
+  /** These, overridden by whatever the others set. */
+  public Settings withAll(Settings others) {
+    Map<Setting, String> changed = new TreeMap<>(values);
+    changed.putAll(others.values);
     return new Settings(changed);
   }
 

@@ -1,21 +1,21 @@
 package dev.lanternfish.tables.iceberg;
 
-import java.util.List;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import org.apache.iceberg.DataFile;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.Snapshot;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.io.IOException;
-import com.google.common.base.Suppliers;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
-import java.util.function.Supplier;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * The data files by which two versions of a table differ. Only the manifests that they do not share

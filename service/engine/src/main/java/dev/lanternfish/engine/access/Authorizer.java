@@ -1,0 +1,148 @@
+package dev.lanternfish.engine.access;
+
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Need;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.AccessStatement.Securable;
+import dev.lanternfish.sql.statement.Alteration;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SessionStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what each kind of statement needs. No switch here has a default, so a new kind does not
+ * compile until it is listed. Three things add to this list as they are looked up: a name needs
+ * USAGE on its schema, a new relation needs CREATE on it, and the binder asks for each table, model
+ * and file that a query uses. All go through {@link Scope#require}.
+ */
+public final class Authorizer {
+  private final Scope scope;
+
+  private Authorizer(Scope scope) {
+    this.scope = scope;
+  }
+
+  public static void authorize(Scope scope, Statement statement) {
+    new Authorizer(scope).needs(statement).toList().forEach(scope::require);
+  }
+
+  private Stream<Need> needs(Statement statement) {
+    return switch (statement) {
+      case DataStatement _, SessionStatement _, TransactionStatement _ -> Stream.of();
+      case SchemaStatement ddl -> schemaNeeds(ddl);
+      case AccessStatement ddl -> accessNeeds(ddl);
+      case ModelStatement _ -> administrator("define gateways and models");
+      // Whose job or statement it is gets checked in the step that acts on it.
+      case JobStatement _, UtilityStatement.CancelQuery _ -> Stream.of();
+      case UtilityStatement.Explain explain -> needs(explain.statement());
+      case UtilityStatement.CopyFrom copy ->
+          Stream.concat(
+              on(copy.table(), Privilege.INSERT),
+              copy.path() == null ? Stream.of() : administrator("read server-side files"));
+      case UtilityStatement.CopyTo copy ->
+          copy.path() == null ? Stream.of() : administrator("write server-side files");
+    };
+  }
+
+  private Stream<Need> schemaNeeds(SchemaStatement statement) {
+    return switch (statement) {
+      case SchemaStatement.CreateTable _ -> Stream.of();
+      case SchemaStatement.CreateView create -> create.orReplace() ? replaced(create) : Stream.of();
+      case SchemaStatement.DropRelations drop -> drop.names().stream().flatMap(this::ownerOf);
+      case SchemaStatement.AlterRelation alter ->
+          Stream.concat(
+              ownerOf(alter.name()),
+              alter.alterations().stream().flatMap(Authorizer::alterationNeeds));
+      case SchemaStatement.Truncate truncate ->
+          truncate.names().stream().flatMap(name -> on(name, Privilege.TRUNCATE));
+      case SchemaStatement.Comment comment -> ownerOf(comment.relation());
+      case SchemaStatement.Compact compact -> ownerOf(compact.name());
+      case SchemaStatement.CreateSchema create ->
+          isSelf(create.name()) || skipsCreating(create)
+              ? Stream.of()
+              : administrator("create a schema that is not named after them");
+      case SchemaStatement.DropSchemas drop ->
+          drop.names().stream().map(name -> new Need.OnSchema(name, null));
+    };
+  }
+
+  private boolean skipsCreating(SchemaStatement.CreateSchema create) {
+    return create.ifNotExists() && scope.catalog().contains(Keyspace.SCHEMAS, create.name());
+  }
+
+  /** Another's view of that name is at stake only if it lies where the new one goes. */
+  private Stream<Need> replaced(SchemaStatement.CreateView create) {
+    return ownerOf(scope.names().forCreation(create.name(), create.temporary()));
+  }
+
+  /** A view runs with its owner's privileges, so it cannot be handed to just anyone. */
+  private static Stream<Need> alterationNeeds(Alteration alteration) {
+    return alteration instanceof Alteration.SetOwner(String owner)
+        ? Stream.of(new Need.Membership(owner, "give a relation to a role that they are not in"))
+        : Stream.of();
+  }
+
+  private Stream<Need> accessNeeds(AccessStatement statement) {
+    return switch (statement) {
+      case AccessStatement.CreateRole _ -> administrator("create roles");
+      case AccessStatement.DropRoles _ -> administrator("drop roles");
+      case AccessStatement.AlterRole alter ->
+          isSelf(alter.name()) && alter.attributes().keySet().equals(Set.of("password"))
+              ? Stream.of()
+              : administrator("alter a role, other than their own password");
+      case AccessStatement.AlterRoleSetting alter
+          when alter.setting().equals(RoleEntry.DAILY_MODEL_COST) ->
+          administrator("set spending limits");
+      case AccessStatement.AlterRoleSetting alter ->
+          isSelf(alter.name()) ? Stream.of() : administrator("alter other roles");
+      case AccessStatement.GrantRoles _, AccessStatement.RevokeRoles _ ->
+          administrator("grant and revoke roles");
+      case AccessStatement.Grant grant -> ownerOf(grant.on());
+      case AccessStatement.Revoke revoke -> ownerOf(revoke.on());
+    };
+  }
+
+  private Stream<Need> ownerOf(Securable objects) {
+    return switch (objects) {
+      case Securable.Tables tables -> tables.names().stream().flatMap(this::ownerOf);
+      case Securable.AllTablesInSchemas all ->
+          all.schemas().stream()
+              .flatMap(schema -> scope.catalog().list(Keyspace.RELATIONS, schema).stream())
+              .map(relation -> new Need.OnRelation(relation, null));
+      case Securable.Models models ->
+          models.names().stream().map(name -> new Need.OnModel(name, null));
+      case Securable.Schemas schemas ->
+          schemas.names().stream().map(name -> new Need.OnSchema(name, null));
+    };
+  }
+
+  private Stream<Need> ownerOf(QualifiedName relation) {
+    return on(relation, null);
+  }
+
+  /** A relation that does not exist needs nothing: the statement fails or skips it. */
+  private Stream<Need> on(QualifiedName relation, @Nullable Privilege privilege) {
+    return scope.names().find(relation).stream()
+        .map(found -> new Need.OnRelation(found, privilege));
+  }
+
+  private static Stream<Need> administrator(String action) {
+    return Stream.of(new Need.Administrator(action));
+  }
+
+  private boolean isSelf(String role) {
+    return role.equals(scope.user());
+  }
+}

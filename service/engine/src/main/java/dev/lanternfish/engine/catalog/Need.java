@@ -1,0 +1,81 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something that a statement needs its user to be allowed. It names its object and not the grant
+ * that met it, so it can be checked again on each newer catalog.
+ */
+public sealed interface Need {
+  /** Fails with 42501 unless the user meets the need in this catalog. */
+  void check(Draft catalog, Principal user);
+
+  default boolean isMet(Draft catalog, Principal user) {
+    try {
+      check(catalog, user);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /**
+   * @param action completes "only an administrator may"
+   */
+  record Administrator(String action) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      user.requireAdministrator(action);
+    }
+  }
+
+  /** To act as a role. An administrator may act as any. */
+  record Membership(String role, String action) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      if (!user.roles().contains(role)) {
+        user.requireAdministrator(action);
+      }
+    }
+  }
+
+  /**
+   * @param privilege null for ownership, as in the other records
+   */
+  record OnRelation(RelationEntry relation, @Nullable Privilege privilege) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      Access access = DroppedRelation.lastAccess(catalog, relation);
+      user.require(privilege, access, relation.kind(), relation.name());
+    }
+  }
+
+  /** A schema that does not exist needs nothing: naming it fails by itself. */
+  record OnSchema(String name, @Nullable Privilege privilege) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      catalog
+          .get(Keyspace.SCHEMAS, name)
+          .ifPresent(schema -> user.require(privilege, schema.access(), "schema", name));
+    }
+  }
+
+  record OnModel(String name, @Nullable Privilege privilege) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      catalog
+          .get(Keyspace.MODELS, name)
+          .ifPresent(model -> user.require(privilege, model.access(), "model", name));
+    }
+  }
+
+  /** What the query of a view needs, and so its owner. */
+  record InView(RelationEntry view, Need need) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      need.check(catalog, Principal.of(catalog, DroppedRelation.lastAccess(catalog, view).owner()));
+    }
+  }
+}

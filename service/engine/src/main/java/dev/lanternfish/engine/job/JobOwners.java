@@ -1,0 +1,39 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Draft;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What becomes of a user's jobs when the user goes. Each is a part of that catalog edit. */
+public final class JobOwners {
+  private JobOwners() {}
+
+  public static void cancelAll(Draft catalog, String user) {
+    var reason = new SqlException(SqlState.QUERY_CANCELED, "its user may no longer log in");
+    ownedBy(catalog, user)
+        .filter(JobEntry::isRunning)
+        .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason)));
+  }
+
+  /** A job that is running starts again as its new user. */
+  public static void reassign(Draft catalog, String user, String heir) {
+    ownedBy(catalog, user)
+        .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.ownedBy(heir)));
+  }
+
+  /** When the oldest job that can still run was submitted. */
+  public static Optional<Instant> oldestUnfinished(Draft catalog) {
+    return catalog.list(JobEntry.KEYSPACE).stream()
+        .filter(job -> job.state() != JobEntry.State.COMMITTED)
+        .map(JobEntry::submitted)
+        .min(Comparator.naturalOrder());
+  }
+
+  private static Stream<JobEntry> ownedBy(Draft catalog, String user) {
+    return catalog.list(JobEntry.KEYSPACE).stream().filter(job -> job.user().equals(user));
+  }
+}

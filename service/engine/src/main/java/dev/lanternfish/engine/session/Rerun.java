@@ -1,0 +1,134 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.sql.statement.AccessStatement;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.ModelStatement;
+import dev.lanternfish.sql.statement.SchemaStatement;
+import dev.lanternfish.sql.statement.SessionStatement;
+import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
+import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.tables.ConflictException;
+import io.airlift.slice.Slice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a transaction outside BEGIN again when it conflicts. The client cannot tell, as long as it
+ * was sent no row, and each statement whose tag it was sent gives the same tag again.
+ */
+final class Rerun {
+  /** A conflict is reported only after this long, and after this many attempts. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final int LEAST_ATTEMPTS = 3;
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+  private static final long MAX_KEPT_CHARACTERS = 1 << 20;
+
+  /** A statement whose tag the client has been sent. */
+  record Told(
+      Statement statement, List<Expr.Constant> parameters, SessionSettings settings, String tag) {}
+
+  private final List<Told> told = new ArrayList<>();
+  private long keptCharacters;
+  private boolean possible = true;
+
+  /** Whether all that the statement does is undone by a rollback, and it sends only its tag. */
+  static boolean isRepeatable(Statement statement) {
+    return switch (statement) {
+      case DataStatement data -> !(data instanceof DataStatement.Query);
+      case SchemaStatement _, AccessStatement _, ModelStatement _ -> true;
+      case JobStatement _, SessionStatement _, TransactionStatement _, UtilityStatement _ -> false;
+    };
+  }
+
+  /** Starts afresh, since nothing is staged any more. */
+  void clear() {
+    told.clear();
+    keptCharacters = 0;
+    possible = true;
+  }
+
+  /** Call it before each statement. A setting is harmless, since each statement keeps its own. */
+  void begin(Statement statement) {
+    if (!isRepeatable(statement)
+        && !(statement instanceof SessionStatement.SetSetting
+            || statement instanceof SessionStatement.ResetSetting)) {
+      giveUp();
+    }
+  }
+
+  void add(Told done) {
+    if (possible && isRepeatable(done.statement())) {
+      told.add(done);
+      keptCharacters += done.statement() instanceof DataStatement data ? data.sql().length() : 100;
+      done.parameters().forEach(parameter -> keptCharacters += size(parameter.value()));
+      if (keptCharacters > MAX_KEPT_CHARACTERS) {
+        giveUp();
+      }
+    }
+  }
+
+  /**
+   * Runs the transaction's last step until it does not conflict.
+   *
+   * @param restart discards what is staged
+   * @param repeat runs an earlier statement again, and returns its tag
+   */
+  <T> T persist(
+      Activity activity, Supplier<T> step, Runnable restart, Function<Told, String> repeat) {
+    long first = System.nanoTime();
+    for (int attempt = 1; ; attempt++) {
+      long start = System.nanoTime();
+      try {
+        if (attempt > 1) {
+          List.copyOf(told).forEach(each -> requireSameTag(each, repeat.apply(each)));
+          activity.countRows(-activity.rows());
+        }
+        return step.get();
+      } catch (ConflictException e) {
+        long now = System.nanoTime();
+        if (!possible || (attempt >= LEAST_ATTEMPTS && now - first > PATIENCE.toNanos())) {
+          throw e;
+        }
+        restart.run();
+        // At random, and about as long as an attempt takes, so that the losers do not meet again.
+        long longest = Math.min(2 * (now - start), LONGEST_PAUSE.toNanos());
+        activity.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(longest + 1)));
+      }
+    }
+  }
+
+  private static void requireSameTag(Told before, String tag) {
+    if (!tag.equals(before.tag())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: after a concurrent change, %s would be %s"
+              .formatted(before.tag(), tag));
+    }
+  }
+
+  private void giveUp() {
+    told.clear();
+    possible = false;
+  }
+
+  private static long size(@Nullable Object value) {
+    return switch (value) {
+      case String text -> 16 + text.length();
+      case Slice bytes -> 16 + bytes.length();
+      case List<?> items -> 16 + items.stream().mapToLong(Rerun::size).sum();
+      case null, default -> 16;
+    };
+  }
+}

@@ -1,0 +1,42 @@
+package dev.lanternfish.engine.session;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The temporary tables that a session has committed. If they are collected while its coordinator is
+ * cut off, their names would find the permanent tables that they hid, so the session must end.
+ */
+final class TemporaryTables {
+  private final String schema;
+  private volatile List<String> keys = List.of();
+
+  TemporaryTables(int processId) {
+    schema = SchemaEntry.temporary(processId);
+  }
+
+  void remember(Draft catalog) {
+    // A view may rightly go with another session's DROP ... CASCADE.
+    keys =
+        catalog.list(Keyspace.RELATIONS, schema).stream()
+            .filter(relation -> !(relation.body() instanceof RelationEntry.View))
+            .map(RelationEntry::key)
+            .toList();
+  }
+
+  Optional<SqlException> loss(Draft committed) {
+    if (keys.stream().allMatch(key -> committed.contains(Keyspace.RELATIONS, key))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN,
+            "terminating connection because its temporary tables were dropped from outside it"));
+  }
+}
