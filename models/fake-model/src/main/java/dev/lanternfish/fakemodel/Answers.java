@@ -5,10 +5,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Every answer to one input, derived from its SHA-256, so that a row can be checked by itself. */
 public final class Answers {
   public static final int DIMENSIONS = 16;
+
+  private static final String LETTERS = "eeettaaooinnsshrdlcumwfgyp";
 
   private final byte[] digest;
 
@@ -25,6 +28,21 @@ public final class Answers {
     return prefixed("A");
   }
 
+  /** {@link #text} and made-up words, from half to one and a half times the mean length. */
+  public String text(int meanTokens) {
+    SplittableRandom random = new SplittableRandom(fingerprint());
+    int length = 2 * meanTokens + random.nextInt(4 * meanTokens + 1);
+    StringBuilder text = new StringBuilder(text());
+    while (text.length() < length) {
+      boolean gap = text.charAt(text.length() - 1) != ' ' && random.nextInt(5) == 0;
+      text.append(
+          gap && text.length() < length - 1
+              ? ' '
+              : LETTERS.charAt(random.nextInt(LETTERS.length())));
+    }
+    return text.toString();
+  }
+
   public String field(String name) {
     return prefixed(name + ":");
   }
@@ -38,9 +56,17 @@ public final class Answers {
   }
 
   public float[] embedding() {
-    float[] vector = new float[DIMENSIONS];
+    return embedding(DIMENSIONS);
+  }
+
+  public float[] embedding(int dimensions) {
+    SplittableRandom random = new SplittableRandom(fingerprint());
+    float[] vector = new float[dimensions];
     for (int i = 0; i < vector.length; i++) {
-      vector[i] = (float) ((Byte.toUnsignedInt(digest[i]) - 127.5) / 127.5);
+      vector[i] =
+          i < DIMENSIONS
+              ? (float) ((Byte.toUnsignedInt(digest[i]) - 127.5) / 127.5)
+              : random.nextInt() * 0x1p-31f;
     }
     return vector;
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.fakemodel;
 
+import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,10 +21,21 @@ public final class Behavior {
   @Option(names = "--requests-per-minute", description = "The same for any sliding minute.")
   long requestsPerMinute;
 
-  @Option(
-      names = "--tokens-per-minute",
-      description = "Prompt tokens plus output caps admitted in any sliding minute.")
+  @Option(names = "--tokens-per-minute", description = "Tokens admitted in any sliding minute.")
   long tokensPerMinute;
+
+  @Option(
+      names = "--token-counting",
+      description = "What counts against that limit: ${COMPLETION-CANDIDATES}.")
+  Quota.TokenCounting tokenCounting = Quota.TokenCounting.PROMPT_PLUS_CAP;
+
+  @Option(
+      names = "--prompt-density",
+      description = "Prompt tokens for four bytes; Japanese has about 1.33.")
+  double promptDensity = 1;
+
+  @Option(names = "--max-in-flight", description = "Most requests open at once; 0 for no limit.")
+  long maxInFlight;
 
   @Option(
       names = "--refused-count",
@@ -42,6 +54,26 @@ public final class Behavior {
 
   @Option(names = "--sigma", description = "Spread of the log-normal latency.")
   double sigma = 0.4;
+
+  @Option(
+      names = "--per-output-token",
+      converter = DurationText.class,
+      description = "Latency added for each token of the answer.")
+  Duration perOutputToken = Duration.ZERO;
+
+  @Option(
+      names = "--round-trip",
+      converter = DurationText.class,
+      description = "Delay of all that a new connection sends, answers to PINGs included.")
+  Duration roundTrip = Duration.ZERO;
+
+  @Option(
+      names = "--answer-tokens",
+      description = "Mean length of a text answer; 0 for the shortest.")
+  int answerTokens;
+
+  @Option(names = "--dimensions", description = "Numbers in an embedding.")
+  int dimensions = Answers.DIMENSIONS;
 
   @Option(names = "--tail-share", description = "Share of requests that are slow.")
   double tailShare = 0.01;

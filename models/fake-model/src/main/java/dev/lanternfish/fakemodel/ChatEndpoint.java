@@ -30,7 +30,7 @@ final class ChatEndpoint {
       }
     }
     checkArgument(text != null, "no user message");
-    question.inputTokens = Question.tokens(bytes);
+    question.inputTokens = Question.promptTokens(bytes, behavior);
     question.longestInputTokens = question.inputTokens;
     question.outputCap =
         request.path("max_completion_tokens").asLong(request.path("max_tokens").asLong());
@@ -56,7 +56,13 @@ final class ChatEndpoint {
         || question.markers.contains(Marker.CUTOFFROW)
         || ModelService.happens(behavior.shareCutOff)) {
       choice.put("finish_reason", "length");
-      message.put("content", content.substring(0, content.length() / 2));
+      message.put(
+          "content",
+          content.substring(
+              0,
+              overCap
+                  ? Math.clamp(4 * question.outputCap, 0, content.length())
+                  : content.length() / 2));
     } else {
       message.put("content", content);
     }
@@ -67,7 +73,8 @@ final class ChatEndpoint {
   private static String content(JsonNode format, String text, Question question, Behavior behavior)
       throws IOException {
     if (format.isMissingNode()) {
-      return question.addRow(text).text() + (question.markers.contains(Marker.NULROW) ? "\0" : "");
+      return question.addRow(text).text(behavior.answerTokens)
+          + (question.markers.contains(Marker.NULROW) ? "\0" : "");
     }
     JsonNode schema = format.path("schema");
     checkArgument(
@@ -130,7 +137,8 @@ final class ChatEndpoint {
     if (admits(schema, "integer") || admits(schema, "number")) {
       return NODES.numberNode(answers.number() % 100);
     }
-    return NODES.textNode(answers.prefixed(prefix));
+    return NODES.textNode(
+        prefix.equals("A") ? answers.text(behavior.answerTokens) : answers.prefixed(prefix));
   }
 
   private static boolean admits(JsonNode schema, String type) {

@@ -31,6 +31,9 @@ final class EmbeddingsEndpoint {
     boolean base64 =
         request.path("encoding_format").asText().equals("base64") && !behavior.floatEmbeddings;
 
+    int dimensions = request.path("dimensions").asInt(behavior.dimensions);
+    checkArgument(dimensions > 0 && dimensions <= 16_384, "dimensions must be from 1 to 16384");
+
     List<ObjectNode> items = new ArrayList<>();
     long bytes = 0;
     for (JsonNode input : inputs) {
@@ -41,12 +44,12 @@ final class EmbeddingsEndpoint {
       bytes += inputBytes;
       question.longestInputTokens =
           Math.max(question.longestInputTokens, Question.tokens(inputBytes));
-      float[] vector = question.addRow(input.asText()).embedding();
+      float[] vector = question.addRow(input.asText()).embedding(dimensions);
       ObjectNode item = NODES.objectNode().put("object", "embedding").put("index", items.size());
       items.add(
           base64 ? item.put("embedding", littleEndian(vector)) : item.putPOJO("embedding", vector));
     }
-    question.inputTokens = Question.tokens(bytes);
+    question.inputTokens = Question.promptTokens(bytes, behavior);
     if (behavior.shuffleEmbeddings) {
       Collections.shuffle(items, ThreadLocalRandom.current());
     }

@@ -41,6 +41,9 @@ public final class FakeModel implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.config().setRecvByteBufAllocator(new ArrivalClock(channel));
+                    if (service.behavior().roundTrip.isPositive()) {
+                      channel.pipeline().addLast(new Distance(service.behavior().roundTrip));
+                    }
                     channel.pipeline().addLast(new ProtocolChooser(service));
                   }
                 });

@@ -26,8 +26,10 @@ final class Ledger {
             stats.tags.computeIfAbsent(tag, _ -> new Traffic()).arrive(rows.size(), time));
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
     asked.addAll(question);
-    int tokens = Math.clamp(question.inputTokens + question.outputCap, 0, 10_000_000);
-    boolean within = (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, behavior);
+    int tokens = Math.clamp(question.countedTokens(behavior.tokenCounting), 0, 10_000_000);
+    boolean within =
+        (behavior.refusedCount ? arrived : admitted).haveRoom(nanos, tokens, behavior)
+            && (behavior.maxInFlight == 0 || stats.inFlight <= behavior.maxInFlight);
     arrived.add(nanos, tokens);
     question.arrivedAt = time;
     add(stats.arrivalsPerSecond, secondOf(time), 1);

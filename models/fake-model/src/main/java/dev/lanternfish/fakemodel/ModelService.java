@@ -77,7 +77,7 @@ final class ModelService {
       } else if (refusal != Refusal.NONE) {
         fail(refusal);
       } else {
-        finishAfter(latencyNanos());
+        finishAfter(latencyNanos() + question.outputTokens * rules.perOutputToken.toNanos());
       }
     }
 

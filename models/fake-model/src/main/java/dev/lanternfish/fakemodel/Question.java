@@ -1,5 +1,6 @@
 package dev.lanternfish.fakemodel;
 
+import dev.lanternfish.core.model.Quota;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -35,6 +36,19 @@ final class Question {
 
   static long tokens(long bytes) {
     return Math.ceilDiv(bytes, 4);
+  }
+
+  static long promptTokens(long bytes, Behavior behavior) {
+    return (long) Math.ceil(bytes * behavior.promptDensity / 4);
+  }
+
+  long countedTokens(Quota.TokenCounting rule) {
+    return switch (rule) {
+      case PROMPT_PLUS_CAP -> inputTokens + outputCap;
+      case LARGER -> Math.max(inputTokens, outputCap);
+      case PROMPT -> inputTokens;
+      case USAGE -> inputTokens + outputTokens;
+    };
   }
 
   Answers addRow(String text) {

@@ -25,7 +25,7 @@ public final class Stats extends Traffic {
 
   public long maxMinute;
 
-  /** The most prompt tokens plus output caps in any sliding minute. */
+  /** The most tokens in any sliding minute, by the rule in force. */
   public long maxMinuteTokens;
 
   /** Whole seconds from the first arrival. */
@@ -33,7 +33,7 @@ public final class Stats extends Traffic {
 
   public List<Long> refusedPerSecond = new ArrayList<>();
 
-  /** Prompt tokens plus output caps. */
+  /** By the same rule. */
   public List<Long> tokensPerSecond = new ArrayList<>();
 
   /** The microseconds that requests were open in each second, added when they end. */
