@@ -133,10 +133,14 @@ public final class CallService implements ModelCalls, AutoCloseable {
     return ledgers.costSoFar(user);
   }
 
-  /** A worker that misses this keeps answers that nothing asks for again, until they expire. */
   @Override
   public void erase(Model retired) {
     Shelf shelf = Shelf.of(retired);
+    AnswerStore.retire(store, shelf, () -> eraseOnWorkers(shelf));
+  }
+
+  /** A worker that misses this learns of it from the store. */
+  private void eraseOnWorkers(Shelf shelf) {
     CompletableFuture.allOf(
             cluster.membership().members().stream()
                 .filter(member -> member.role() == Member.Role.WORKER)
@@ -144,7 +148,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
                 .toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null)
         .join();
-    AnswerStore.eraseSegments(store, shelf);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Lists;
+import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.cluster.Deal;
@@ -20,10 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -31,13 +30,9 @@ import org.rocksdb.RocksDBException;
  * The owner's memory of answers. The loop hands it batches, which one thread applies in order: a
  * look-up sees every earlier put, so no key is paid for twice in the gap after its flight ends.
  */
-public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
-  private static final long UPLOAD_MILLIS = 1_000;
-  private static final long CAP_CHECK_SECONDS = 10;
-  private static final long EXPIRY_HOURS = 6;
-  private static final long CLOSE_SECONDS = 5;
-
+public final class AnswerStore implements AutoCloseable {
   private static final int LOOKUPS_PER_BATCH = 1024;
+  private static final int PUT_BYTES_PER_BATCH = 1 << 20;
 
   /** A question that is answered on the loop. */
   public interface Lookup {
@@ -50,26 +45,25 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
   }
 
   /**
-   * @param nativeBytes for RocksDB's caches and buffers
-   * @param uploadBytes of the heap, for answers that are not in the store yet
+   * @param nativeBytes for the latest answers, and the index's caches and buffers
+   * @param heapBytes for answers that are not on the disk yet
+   * @param diskBytes for the index and the answers; half of it may wait for the store
    */
-  public record Limits(long nativeBytes, long uploadBytes, long diskBytes) {}
+  public record Limits(long nativeBytes, long heapBytes, long diskBytes) {}
 
+  private final Limits limits;
   private final ObjectStore store;
   private final EventLoop loop;
   private final Flusher flusher;
   private final Rpc rpc;
   private final Membership membership;
   private final LocalAnswers local;
-  private final SegmentWriter writer;
+  private final Upkeep upkeep;
   private final Forwarder forwarder;
-  private final ExecutorService disk = Executors.newSingleThreadExecutor(threads("answers"));
-  private final ScheduledExecutorService background =
-      Executors.newScheduledThreadPool(2, threads("answers-upkeep"));
-  private final Map<Shelf, ShelfGate> gates = new HashMap<>();
-  private List<Entry> puts = new ArrayList<>();
-  private List<Lookup> lookups = new ArrayList<>();
-  private List<byte[]> lookupKeys = new ArrayList<>();
+  private final ExecutorService disk =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
+  private final Map<Shelf, OpenShelf> shelves = new HashMap<>();
+  private final AtomicLong unwrittenBytes = new AtomicLong();
 
   /** Registers its handlers. */
   public AnswerStore(
@@ -80,156 +74,211 @@ public final class AnswerStore implements Flusher.Flushable, AutoCloseable {
       Flusher flusher,
       Rpc rpc,
       Membership membership) {
+    this.limits = limits;
     this.store = store;
     this.loop = loop;
     this.flusher = flusher;
     this.rpc = rpc;
     this.membership = membership;
     try {
-      local = LocalAnswers.open(directory, limits.nativeBytes(), limits.diskBytes());
+      local = new LocalAnswers(directory, limits.nativeBytes(), limits.diskBytes());
     } catch (IOException | RocksDBException e) {
       throw new SqlException(
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
-    writer = new SegmentWriter(store, local, limits.uploadBytes());
-    forwarder = new Forwarder(rpc, membership, local);
-    background.scheduleAtFixedRate(writer::upload, 0, UPLOAD_MILLIS, TimeUnit.MILLISECONDS);
-    background.scheduleWithFixedDelay(
-        this::keepUnderCap, CAP_CHECK_SECONDS, CAP_CHECK_SECONDS, TimeUnit.SECONDS);
-    background.scheduleWithFixedDelay(this::expire, 1, EXPIRY_HOURS, TimeUnit.HOURS);
+    upkeep =
+        new Upkeep(
+            store, local, () -> loop.execute(() -> shelves.values().forEach(s -> s.gate.unload())));
+    forwarder = new Forwarder(rpc, membership, this::keep);
     rpc.handle(
         Loans.OFFER,
         (_, offer) ->
             CompletableFuture.runAsync(
-                () -> gate(offer.shelf()).offered(offer.lendersByShard()), loop));
-    rpc.handleBlocking(
-        Loans.BORROW, (_, wanted) -> new Loans.Found(local.get(wanted.shelf(), wanted.keys())));
+                () -> open(offer.shelf()).gate.offered(offer.lendersByShard()), loop));
+    rpc.handle(
+        Loans.BORROW,
+        (_, wanted) ->
+            CompletableFuture.completedFuture(wanted)
+                .thenComposeAsync(_ -> Loans.lend(wanted, open(wanted.shelf())::enqueue), loop));
   }
 
   public void lookUp(Shelf shelf, Lookup lookup) {
-    gate(shelf).pass(lookup);
+    open(shelf).gate.pass(lookup);
   }
 
+  /** Never drops the answer, whether or not there is room. */
   public void put(Shelf shelf, CallKey key, Stored stored) {
-    puts.add(new Entry(shelf, key, stored));
-    flusher.later(this);
+    open(shelf).put(Entry.of(key, stored));
+  }
+
+  /** False while too many answers wait for the disk or the store. No more should be bought then. */
+  public boolean hasRoom() {
+    return !local.isSpoolFull()
+        && unwrittenBytes.get() + upkeep.writer.heapBytes() < limits.heapBytes();
   }
 
   public void dealsChanged() {
-    gates.values().forEach(ShelfGate::dealChanged);
+    shelves.values().forEach(shelf -> shelf.gate.dealChanged());
+    upkeep.mayHaveMissedNews();
   }
 
-  /** Completes once the shelf's answers are off this node's disk. */
+  /** Completes once the shelf's answers are off this node's disk. None reaches the store again. */
   public CompletableFuture<Void> erase(Shelf shelf) {
-    flush();
-    for (Shelf known : List.copyOf(gates.keySet())) {
-      if (known.id() == shelf.id() && gates.remove(known) instanceof ShelfGate gate) {
-        gate.close();
+    for (Shelf known : List.copyOf(shelves.keySet())) {
+      if (known.id() == shelf.id() && shelves.remove(known) instanceof OpenShelf open) {
+        open.flush();
+        open.close();
       }
     }
-    return CompletableFuture.runAsync(() -> {}, disk)
-        .thenRunAsync(
-            () -> {
-              writer.discard(shelf);
-              local.erase(shelf);
-            },
-            background);
+    return CompletableFuture.completedFuture(shelf.id()).thenComposeAsync(upkeep::retire, disk);
   }
 
-  /** Blocks. */
-  public static void eraseSegments(ObjectStore store, Shelf shelf) {
-    store.list(shelf.prefix()).forEach(file -> store.delete(file.key()));
+  /**
+   * Deletes a shelf for good, also from workers that are down. Blocks.
+   *
+   * @param eraseOnWorkers has each worker that can be reached {@link #erase} it, and waits for that
+   */
+  public static void retire(ObjectStore store, Shelf shelf, Runnable eraseOnWorkers) {
+    Retirements.mark(store, shelf.id());
+    eraseOnWorkers.run();
+    Retirements.eraseSegments(store, shelf.id());
   }
 
-  private ShelfGate gate(Shelf shelf) {
-    return gates.computeIfAbsent(shelf, this::newGate);
+  private OpenShelf open(Shelf shelf) {
+    return shelves.computeIfAbsent(shelf, OpenShelf::new);
   }
 
-  private ShelfGate newGate(Shelf shelf) {
-    Supplier<Optional<Deal>> deal = () -> membership.deal(shelf.gateway());
-    return new ShelfGate(
-        loop,
-        ShelfGate.ROUND,
-        () -> deal.get().map(this::ownedShards).orElseGet(BitSet::new),
-        new SegmentLoader(store, local, shelf),
-        new Loans(rpc, loop, flusher, shelf, deal),
-        lookup -> enqueue(shelf, lookup));
+  private void keep(Forwarder.Answers answers) {
+    upkeep.noteUse(answers.shelf());
+    local.copy(answers.shelf(), answers.series(), answers.entries());
   }
 
-  private BitSet ownedShards(Deal deal) {
-    BitSet shards = new BitSet();
-    for (int shard = 0; shard < Deal.SHARDS; shard++) {
-      shards.set(shard, deal.owner(shard).equals(rpc.self()));
-    }
-    return shards;
-  }
-
-  private void enqueue(Shelf shelf, Lookup lookup) {
-    lookups.add(lookup);
-    lookupKeys.add(LocalAnswers.key(shelf, lookup.key()));
-    if (lookups.size() == 1) {
-      flusher.soon(this);
-    } else if (lookups.size() == LOOKUPS_PER_BATCH) {
-      flush();
-    }
-  }
-
-  @Override
-  public void flush() {
-    if (puts.isEmpty() && lookups.isEmpty()) {
-      return;
-    }
-    List<Entry> entries = puts;
-    List<Lookup> asked = lookups;
-    List<byte[]> keys = lookupKeys;
-    puts = new ArrayList<>();
-    lookups = new ArrayList<>();
-    lookupKeys = new ArrayList<>();
-    disk.execute(
-        () -> {
-          if (!entries.isEmpty()) {
-            local.put(entries);
-            writer.add(entries);
-            forwarder.forward(entries);
-          }
-          if (!asked.isEmpty()) {
-            List<@Nullable Stored> found = local.get(keys);
-            loop.execute(() -> answer(asked, found));
-          }
-        });
-  }
-
-  private static void answer(List<Lookup> asked, List<@Nullable Stored> found) {
-    for (int i = 0; i < asked.size(); i++) {
-      asked.get(i).found(found.get(i));
-    }
-  }
-
-  private void keepUnderCap() {
-    if (local.isOverCap()) {
-      local.trim(System.currentTimeMillis());
-    }
-  }
-
-  private void expire() {
-    local.trim(System.currentTimeMillis());
-    writer.deleteExpired(System.currentTimeMillis());
-  }
-
-  private static ThreadFactory threads(String name) {
-    return Thread.ofPlatform().name(name).daemon().factory();
-  }
-
-  /** Once the loop has stopped. Gives the last answers a few seconds to reach the store. */
+  /** Once the loop has stopped. */
   @Override
   public void close() {
-    lookups.clear();
-    flush();
+    for (OpenShelf shelf : shelves.values()) {
+      shelf.loader.close();
+      shelf.lookups.clear();
+      shelf.flush();
+    }
     disk.close();
-    CompletableFuture.runAsync(writer::upload, Thread::startVirtualThread)
-        .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
-        .join();
-    background.shutdownNow();
+    upkeep.close();
     local.close();
+  }
+
+  /** The way of one shelf's puts and look-ups: through its gate, to the disk, to the store. */
+  private final class OpenShelf implements Flusher.Flushable {
+    private final Shelf shelf;
+    private final SegmentLoader loader;
+    private final ShelfGate gate;
+    private final ReadThrough readThrough;
+    private List<Entry> puts = new ArrayList<>();
+    private long putBytes;
+    private List<Lookup> lookups = new ArrayList<>();
+
+    OpenShelf(Shelf shelf) {
+      this.shelf = shelf;
+      var listing = new SegmentListing(store, shelf.id());
+      loader = new SegmentLoader(store, local.index, shelf.id(), listing);
+      var loans = new Loans(rpc, loop, flusher, shelf, this::deal);
+      gate = new ShelfGate(loop, ShelfGate.ROUND, this::ownedShards, loader, loans, this::enqueue);
+      var reader = new SeriesReader(store, local, shelf.id(), listing);
+      readThrough = new ReadThrough(loop, ReadThrough.ROUND, reader, this::enqueue);
+    }
+
+    void put(Entry entry) {
+      puts.add(entry);
+      putBytes += entry.bytes().length;
+      if (putBytes >= PUT_BYTES_PER_BATCH) {
+        flush();
+      } else if (puts.size() == 1) {
+        flusher.later(this);
+      }
+    }
+
+    void enqueue(Lookup lookup) {
+      lookups.add(lookup);
+      if (lookups.size() == 1) {
+        flusher.soon(this);
+      } else if (lookups.size() == LOOKUPS_PER_BATCH) {
+        flush();
+      }
+    }
+
+    @Override
+    public void flush() {
+      if (puts.isEmpty() && lookups.isEmpty()) {
+        return;
+      }
+      List<Entry> entries = puts;
+      List<Lookup> asked = lookups;
+      List<CallKey> keys = List.copyOf(Lists.transform(asked, Lookup::key));
+      long bytes = putBytes;
+      puts = new ArrayList<>();
+      lookups = new ArrayList<>();
+      putBytes = 0;
+      unwrittenBytes.addAndGet(bytes);
+      disk.execute(
+          () -> {
+            upkeep.noteUse(shelf.id());
+            write(entries);
+            unwrittenBytes.addAndGet(-bytes);
+            if (!keys.isEmpty()) {
+              List<Found> found = find(keys);
+              loop.execute(() -> answer(asked, found));
+            }
+          });
+    }
+
+    private void write(List<Entry> entries) {
+      if (!entries.isEmpty()) {
+        forwarder.forward(shelf, upkeep.writer.add(shelf.id(), entries), entries);
+      }
+    }
+
+    /** What only an earlier release's files have is stored when it is first used. */
+    private List<Found> find(List<CallKey> keys) {
+      List<Found> found = local.get(shelf.id(), keys, System.currentTimeMillis());
+      List<Entry> rescued = new ArrayList<>();
+      for (int i = 0; i < keys.size(); i++) {
+        if (found.get(i) instanceof Found.Nowhere
+            && local.index.oldAnswer(shelf.id(), keys.get(i)) instanceof Stored old) {
+          found.set(i, new Found.Here(old));
+          rescued.add(Entry.of(keys.get(i), old));
+        }
+      }
+      write(rescued);
+      return found;
+    }
+
+    private void answer(List<Lookup> asked, List<Found> found) {
+      for (int i = 0; i < asked.size(); i++) {
+        switch (found.get(i)) {
+          case Found.Here(Stored stored) -> asked.get(i).found(stored);
+          case Found.InStore(long series) -> readThrough.add(series, asked.get(i));
+          case Found.Nowhere _ -> asked.get(i).found(null);
+        }
+      }
+      readThrough.start();
+    }
+
+    private Optional<Deal> deal() {
+      return membership.deal(shelf.gateway());
+    }
+
+    private BitSet ownedShards() {
+      BitSet shards = new BitSet();
+      if (deal().orElse(null) instanceof Deal deal) {
+        for (int shard = 0; shard < Deal.SHARDS; shard++) {
+          shards.set(shard, deal.owner(shard).equals(rpc.self()));
+        }
+      }
+      return shards;
+    }
+
+    void close() {
+      gate.close();
+      loader.close();
+    }
   }
 }

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,20 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
 
   record Found(List<@Nullable Stored> answers) {}
 
+  private record Loan(CallKey key, CompletableFuture<@Nullable Stored> answer)
+      implements AnswerStore.Lookup {
+    /** The borrower gives up on a slow lender by itself, and must not be told of a false miss. */
+    @Override
+    public boolean isOneOfMany() {
+      return true;
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      answer.complete(stored);
+    }
+  }
+
   private record Borrower(AnswerStore.Lookup lookup, Runnable ifLenderIsGone) {}
 
   private final Rpc rpc;
@@ -53,6 +69,16 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
     this.flusher = flusher;
     this.shelf = shelf;
     this.deal = deal;
+  }
+
+  /** The lender's side: looks up each key on the loop. */
+  static CompletableFuture<Found> lend(Keys wanted, Consumer<AnswerStore.Lookup> lookUp) {
+    List<Loan> loans =
+        wanted.keys().stream().map(key -> new Loan(key, new CompletableFuture<>())).toList();
+    loans.forEach(lookUp);
+    return CompletableFuture.allOf(
+            loans.stream().map(Loan::answer).toArray(CompletableFuture[]::new))
+        .thenApply(_ -> new Found(loans.stream().map(loan -> loan.answer().join()).toList()));
   }
 
   @Override

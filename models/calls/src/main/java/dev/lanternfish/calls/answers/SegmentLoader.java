@@ -1,46 +1,44 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Brings one shelf's answers from the store to this node's disk, reading nothing twice. */
+/** Brings one shelf's fingerprints from the store into this node's index, reading nothing twice. */
 final class SegmentLoader implements ShelfGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
-  private static final int ENTRIES_PER_PUT = 4096;
-  private static final long BYTES_AT_ONCE = 8 << 20;
 
-  /**
-   * A segment can be merged away between the listing and the read, and its successor listed next.
-   */
-  private static final int PASSES = 3;
+  /** A segment can be merged away between the listing and the read, so a pass may well fail. */
+  private static final int QUICK_PASSES = 3;
 
-  private record Read(Segment.Selection selection, List<Entry> entries) {}
+  private static final int MOST_PASSES = 120;
+  private static final Duration REST = Duration.ofSeconds(2);
 
   private final ObjectStore store;
-  private final LocalAnswers local;
-  private final Shelf shelf;
+  private final AnswerIndex index;
+  private final long shelf;
+  private final SegmentListing listing;
   private final AtomicInteger segmentsLeft = new AtomicInteger();
+  private volatile String lastFailure = "";
+  private volatile boolean closed;
 
-  SegmentLoader(ObjectStore store, LocalAnswers local, Shelf shelf) {
-    this.local = local;
+  SegmentLoader(ObjectStore store, AnswerIndex index, long shelf, SegmentListing listing) {
     this.store = store;
+    this.index = index;
     this.shelf = shelf;
+    this.listing = listing;
   }
 
-  /** What cannot be read is left out, and tried again by the next load. */
+  /** It goes on trying for minutes. What is still unread then is tried by the next load. */
   @Override
   public CompletableFuture<Void> load(BitSet shards) {
     return CompletableFuture.runAsync(() -> loadAll(shards), Thread::startVirtualThread);
@@ -51,90 +49,58 @@ final class SegmentLoader implements ShelfGate.Loader {
     return segmentsLeft.get();
   }
 
-  private synchronized void loadAll(BitSet shards) {
-    try {
-      for (int pass = 0; pass < PASSES; pass++) {
-        if (loadListed(shards)) {
-          return;
-        }
+  void close() {
+    closed = true;
+  }
+
+  private void loadAll(BitSet shards) {
+    for (int pass = 1; pass <= MOST_PASSES && !closed && !loadListed(shards); pass++) {
+      if (pass == QUICK_PASSES + 1) {
+        LOG.warn("cannot yet load all answers in {}: {}", Shelf.prefix(shelf), lastFailure);
       }
-      LOG.warn("some answers in {} could not be read", shelf.prefix());
-    } catch (RuntimeException e) {
-      LOG.warn("could not load answers from the store: {}", e.getMessage());
+      if (pass >= QUICK_PASSES) {
+        Uninterruptibles.sleepUninterruptibly(REST);
+      }
     }
   }
 
-  /** The oldest first, which is the order in which a replay asks. */
-  private boolean loadListed(BitSet shards) {
+  /** Says whether it has read all. */
+  private synchronized boolean loadListed(BitSet shards) {
     long now = System.currentTimeMillis();
-    List<Segment.Name> names =
-        store.list(shelf.prefix()).stream()
-            .flatMap(file -> Segment.Name.parse(file.key()).stream())
-            .filter(name -> name.expiresAtMillis() > now)
-            .filter(name -> name.mayHoldAny(shards))
-            .filter(name -> !missing(shards, local.taken(shelf, name)).isEmpty())
-            .toList();
-    segmentsLeft.set(names.size());
-    for (List<Segment.Name> batch : Lists.partition(names, READS_AT_ONCE)) {
-      loadBatch(batch, shards, now);
-    }
-    return segmentsLeft.getAndSet(0) == 0;
-  }
-
-  /** Round trips are what a load waits for, so many are open at once unless they bring a lot. */
-  private void loadBatch(List<Segment.Name> names, BitSet shards, long now) {
-    List<Segment.Selection> selections =
-        readAll(
-                names,
-                READS_AT_ONCE,
-                name ->
-                    Segment.select(store, shelf, name, missing(shards, local.taken(shelf, name))))
-            .toList();
-    long largest = selections.stream().mapToLong(Segment.Selection::bytes).max().orElse(0);
-    int atOnce = Math.clamp(BYTES_AT_ONCE / (largest + 1), 2, READS_AT_ONCE);
-    readAll(
-            selections,
-            atOnce,
-            selection -> new Read(selection, Segment.read(store, selection, now)))
-        .forEach(this::keep);
-  }
-
-  /** In the order given, and without those that fail. */
-  private static <T, R> Stream<R> readAll(List<T> sources, int atOnce, Function<T, R> reader) {
-    return sources.stream()
-        .gather(Gatherers.mapConcurrent(atOnce, source -> tryRead(source, reader)))
-        .flatMap(Optional::stream);
-  }
-
-  private static <T, R> Optional<R> tryRead(T source, Function<T, R> reader) {
     try {
-      return Optional.of(reader.apply(source));
+      List<Listed> unread =
+          listing.refresh().stream()
+              .filter(each -> each.name().expiresAtMillis() > now)
+              .filter(each -> each.name().mayHoldAny(shards))
+              .filter(each -> !missing(shards, index.taken(shelf, each.name())).isEmpty())
+              .toList();
+      segmentsLeft.set(unread.size());
+      return !unread.stream()
+          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> load(each, shards)))
+          .toList()
+          .contains(false);
     } catch (RuntimeException e) {
-      LOG.debug("could not read a segment: {}", e.getMessage());
-      return Optional.empty();
+      lastFailure = String.valueOf(e.getMessage());
+      return false;
     }
   }
 
-  private void keep(Read read) {
-    Lists.partition(read.entries(), ENTRIES_PER_PUT).forEach(this::keepUnlessOlder);
-    Segment.Name name = read.selection().name();
-    BitSet taken = local.taken(shelf, name);
-    taken.or(read.selection().exhausted());
-    local.noteTaken(shelf, name, taken);
-    segmentsLeft.decrementAndGet();
-  }
-
-  /** A statement may have paid for a fresher answer while the load was under way. */
-  private void keepUnlessOlder(List<Entry> entries) {
-    List<@Nullable Stored> kept = local.get(shelf, Lists.transform(entries, Entry::key));
-    local.put(
-        IntStream.range(0, entries.size())
-            .filter(
-                i ->
-                    !(kept.get(i) instanceof Stored had)
-                        || had.storedAtMillis() < entries.get(i).stored().storedAtMillis())
-            .mapToObj(entries::get)
-            .toList());
+  private boolean load(Listed segment, BitSet shards) {
+    if (closed) {
+      return false;
+    }
+    try {
+      BitSet taken = index.taken(shelf, segment.name());
+      new SegmentReader(store, segment.file())
+          .fingerprints(missing(shards, taken), some -> index.add(shelf, segment.name(), some));
+      taken.or(shards);
+      index.noteTaken(shelf, segment.name(), taken);
+      segmentsLeft.decrementAndGet();
+      return true;
+    } catch (RuntimeException e) {
+      lastFailure = String.valueOf(e.getMessage());
+      return false;
+    }
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

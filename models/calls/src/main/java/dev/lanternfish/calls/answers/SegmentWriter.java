@@ -1,138 +1,168 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies new answers to the store, one segment a shelf each time it is asked to, and merges its own
- * small segments so that the number of files follows their bytes and not the time.
+ * Takes paid answers to the store, by way of the spool on this node's disk. Each upload adds a
+ * small segment to a series. Now and then the whole series replaces them, so that the number of
+ * files follows their bytes and not the time.
  */
 final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-  private static final int SEGMENTS_PER_MERGE = 20;
-  private static final long MERGED_BYTES = 12 << 20;
+  private static final int MOST_PARTS = 20;
 
-  private record Written(Segment.Name name, long bytes) {}
+  /** Parts of this size are not worth merging. */
+  private static final int LARGE_PART_BYTES = 1 << 20;
+
+  /** What the store has of one spool file. */
+  private static final class Uploaded {
+    final List<Segment.Name> parts = new ArrayList<>();
+    int bytes;
+  }
+
+  /** Answers that the disk refused. */
+  private record Unspooled(long shelf, long series, List<Entry> entries) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
-  private final long maxPendingBytes;
-  private final Map<Shelf, List<Written>> small = new HashMap<>();
-  private final Object pendingLock = new Object();
-  private List<Entry> pending = new ArrayList<>();
-  private long pendingBytes;
+  private final LongPredicate retired;
+  private final LongConsumer onUpload;
+  private final Map<Integer, Uploaded> uploaded = new HashMap<>();
+  private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final AtomicLong segments = new AtomicLong();
+  private long lastCreated;
   private boolean failing;
 
-  SegmentWriter(ObjectStore store, LocalAnswers local, long maxPendingBytes) {
+  /**
+   * @param retired tells the shelves that must stay out of the store
+   * @param onUpload is told the shelf of each attempt
+   */
+  SegmentWriter(
+      ObjectStore store, LocalAnswers local, LongPredicate retired, LongConsumer onUpload) {
     this.store = store;
     this.local = local;
-    this.maxPendingBytes = maxPendingBytes;
+    this.retired = retired;
+    this.onUpload = onUpload;
   }
 
-  /** Never waits for the store. Past the bound, answers stay on this node's disk alone. */
-  void add(List<Entry> entries) {
-    synchronized (pendingLock) {
-      if (pendingBytes < maxPendingBytes) {
-        pending.addAll(entries);
-        pendingBytes += bytes(entries);
-      }
-    }
-  }
-
-  synchronized void upload() {
-    List<Entry> entries;
-    synchronized (pendingLock) {
-      entries = pending;
-      pending = new ArrayList<>();
-      pendingBytes = 0;
-    }
-    entries.stream().collect(Collectors.groupingBy(Entry::shelf)).forEach(this::upload);
-  }
-
-  private void upload(Shelf shelf, List<Entry> entries) {
+  /** Returns the answers' series. It never waits for the store, and never drops one. */
+  long add(long shelf, List<Entry> entries) {
     try {
-      write(shelf, entries);
-      failing = false;
-    } catch (RuntimeException e) {
-      add(entries);
-      warn(e);
-      return;
-    }
-    List<Written> segments = small.getOrDefault(shelf, List.of());
-    if (segments.size() >= SEGMENTS_PER_MERGE
-        || segments.stream().mapToLong(Written::bytes).sum() >= MERGED_BYTES) {
-      small.remove(shelf);
-      merge(shelf, segments);
+      return local.spool(shelf, entries);
+    } catch (IOException e) {
+      LOG.debug("could not spool answers", e);
+      long series = Segment.newSeries();
+      local.copy(shelf, series, entries);
+      heapBytes.addAndGet(Entry.size(entries));
+      unspooled.add(new Unspooled(shelf, series, entries));
+      return series;
     }
   }
 
-  private void write(Shelf shelf, List<Entry> entries) {
-    Segment.Name name = Segment.Name.of(entries);
-    store.put(shelf.prefix() + name, Segment.encode(entries));
-    local.noteTaken(shelf, name, Segment.allShards());
-    long bytes = bytes(entries);
-    if (bytes < MERGED_BYTES / 2) {
-      small.computeIfAbsent(shelf, _ -> new ArrayList<>()).add(new Written(name, bytes));
-    }
+  long heapBytes() {
+    return heapBytes.get();
   }
 
-  /** The parts go only once the whole is there. A failure leaves files that expire in time. */
-  private void merge(Shelf shelf, List<Written> parts) {
+  /** How many it has written. */
+  long segments() {
+    return segments.get();
+  }
+
+  /** Copies all that was added so far, and says whether that worked. */
+  boolean upload() {
     try {
-      long now = System.currentTimeMillis();
-      List<Entry> entries = new ArrayList<>();
-      for (Written part : parts) {
-        entries.addAll(
-            Segment.read(
-                store, Segment.select(store, shelf, part.name(), Segment.allShards()), now));
+      while (unspooled.peek() instanceof Unspooled next) {
+        upload(next);
       }
-      write(shelf, entries);
-      for (Written part : parts) {
-        store.delete(shelf.prefix() + part.name());
-        local.forget(shelf, part.name());
+      for (Spool spool : local.values.spools()) {
+        upload(spool);
       }
-    } catch (RuntimeException e) {
-      warn(e);
+      noteFailing(false, "");
+      return true;
+    } catch (IOException | RuntimeException e) {
+      noteFailing(true, String.valueOf(e.getMessage()));
+      return false;
     }
   }
 
-  /** Once this returns, nothing that was added earlier will be written for the shelf. */
-  synchronized void discard(Shelf shelf) {
-    small.remove(shelf);
-    synchronized (pendingLock) {
-      pending.removeIf(entry -> entry.shelf().id() == shelf.id());
+  /** Once this returns, nothing more is written for a shelf that was retired before the call. */
+  synchronized void awaitOpenUpload() {}
+
+  private synchronized void upload(Unspooled next) {
+    if (unspooled.peek() == next) {
+      write(next.shelf(), next.series(), next.entries());
+      unspooled.remove();
+      heapBytes.addAndGet(-Entry.size(next.entries()));
     }
   }
 
-  /** Of any node and any shelf. */
-  void deleteExpired(long nowMillis) {
+  private synchronized void upload(Spool spool) throws IOException {
+    Uploaded so = uploaded.computeIfAbsent(spool.file(), _ -> new Uploaded());
+    int parts = so.parts.size() + (spool.size() > so.bytes ? 1 : 0);
+    boolean merge =
+        parts > MOST_PARTS
+            || (spool.complete() && parts > 1 && spool.size() / parts < LARGE_PART_BYTES);
+    if (merge || spool.size() > so.bytes) {
+      List<Entry> entries = Entry.salvage(local.values.read(spool, merge ? 0 : so.bytes));
+      List<Segment.Name> replaced = merge ? List.copyOf(so.parts) : List.of();
+      so.parts.addAll(write(spool.shelf(), spool.series(), entries));
+      so.bytes = spool.size();
+      so.parts.removeAll(replaced);
+      // If the disk has damaged an answer, its part has the only sound copy.
+      if (Entry.size(entries) == spool.size()) {
+        replaced.forEach(part -> delete(spool.shelf(), part));
+      }
+    }
+    if (spool.complete()) {
+      uploaded.remove(spool.file());
+      local.values.release(spool);
+    }
+  }
+
+  /** Returns the segment's name, or none if there was nothing to write. */
+  private List<Segment.Name> write(long shelf, long series, List<Entry> entries) {
+    if (entries.isEmpty() || retired.test(shelf)) {
+      return List.of();
+    }
+    // No two of a series may have one name, whatever the clock does.
+    lastCreated = Math.max(lastCreated + 1, System.currentTimeMillis());
+    Segment.Name name = Segment.Name.of(lastCreated, series, entries);
     try {
-      for (ObjectStore.Listed file : store.list(Shelf.ROOT)) {
-        if (Segment.Name.parse(file.key())
-            .filter(name -> name.expiresAtMillis() <= nowMillis)
-            .isPresent()) {
-          store.delete(file.key());
-        }
-      }
-    } catch (RuntimeException e) {
-      LOG.warn("could not delete expired answers from the store: {}", e.getMessage());
+      store.put(Shelf.prefix(shelf) + name, Segment.encode(entries));
+    } finally {
+      onUpload.accept(shelf);
     }
+    local.index.noteTaken(shelf, name, Segment.allShards());
+    segments.incrementAndGet();
+    return List.of(name);
   }
 
-  private static long bytes(List<Entry> entries) {
-    return entries.stream().mapToLong(Entry::bytes).sum();
+  /** A failure leaves parts that expire in time. */
+  private void delete(long shelf, Segment.Name part) {
+    store.delete(Shelf.prefix(shelf) + part);
+    local.index.forget(shelf, part);
   }
 
-  private void warn(RuntimeException failure) {
-    if (!failing) {
-      failing = true;
-      LOG.warn("could not copy answers to the store: {}", failure.getMessage());
+  private synchronized void noteFailing(boolean now, String reason) {
+    if (now && !failing) {
+      LOG.warn("answers wait on this node's disk until the store takes them: {}", reason);
+    } else if (failing && !now) {
+      LOG.info("the store takes answers again");
     }
+    failing = now;
   }
 }

@@ -13,8 +13,12 @@ public record Shelf(long id, String gateway) {
         Deal.hash(model.cacheGeneration() + " " + model.name()), model.gateway().name());
   }
 
-  /** Where its segments are in the store. */
-  String prefix() {
-    return ROOT + HexFormat.of().toHexDigits(id) + "/";
+  /** Where a shelf's segments are in the store. */
+  static String prefix(long id) {
+    return ROOT + hex(id) + "/";
+  }
+
+  static String hex(long id) {
+    return HexFormat.of().toHexDigits(id);
   }
 }

@@ -17,9 +17,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a shelf's look-ups while their shard is loaded from the store. Only a shard that this node
- * owns stays loaded. Another node may be adding to any other, so each look-up there waits for a
- * load that starts after it came.
+ * Holds a shelf's look-ups while their shard's index is loaded from the store. Only a shard that
+ * this node owns stays loaded. Another node may be adding to any other, so each look-up there waits
+ * for a load that starts after it came.
  *
  * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
  * waits while the load makes progress, since loading is many times faster than paying again. A
@@ -143,6 +143,14 @@ final class ShelfGate {
       load.owned.and(now);
     }
     catchUpLater();
+  }
+
+  /** The index was lost, so every shard must be loaded again. */
+  void unload() {
+    loaded.clear();
+    if (load != null) {
+      load.owned.clear();
+    }
   }
 
   private void startLoad() {

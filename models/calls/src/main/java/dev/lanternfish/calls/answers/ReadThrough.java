@@ -1,0 +1,125 @@
+package dev.lanternfish.calls.answers;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.CallKey;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds one shelf's look-ups whose answers are only in the store, while those are read. Look-ups of
+ * one series share a read. If the store does not answer, a small statement soon pays again, since
+ * someone is watching it, and a large one waits for ten minutes. It lives on the loop.
+ */
+final class ReadThrough {
+  private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
+  static final Duration ROUND = Duration.ofSeconds(1);
+  static final int MOST_ROUNDS_IF_SMALL = 3;
+  private static final int MOST_ROUNDS = 600;
+  private static final int READS_AT_ONCE = 8;
+
+  interface Source {
+    /** Those of the keys that the series has. It blocks, and fails if it cannot tell. */
+    Map<CallKey, Stored> read(long series, Set<CallKey> keys);
+  }
+
+  private final EventLoop loop;
+  private final Duration round;
+  private final Source source;
+  private final Consumer<Lookup> again;
+  private final Map<Long, List<Lookup>> waiting = new LinkedHashMap<>();
+  private final Map<Long, List<Lookup>> reading = new HashMap<>();
+  private int roundsWithoutProgress;
+  private boolean counting;
+  private boolean resting;
+
+  /** {@code again} looks on the disk once more. */
+  ReadThrough(EventLoop loop, Duration round, Source source, Consumer<Lookup> again) {
+    this.loop = loop;
+    this.round = round;
+    this.source = source;
+    this.again = again;
+  }
+
+  /** The read begins at the next {@link #start}. */
+  void add(long series, Lookup lookup) {
+    waiting.computeIfAbsent(series, _ -> new ArrayList<>()).add(lookup);
+  }
+
+  void start() {
+    var all = waiting.entrySet().iterator();
+    while (!resting && reading.size() < READS_AT_ONCE && all.hasNext()) {
+      var next = all.next();
+      if (!reading.containsKey(next.getKey())) {
+        read(next.getKey(), next.getValue());
+        all.remove();
+      }
+    }
+    if (!counting && !(waiting.isEmpty() && reading.isEmpty())) {
+      counting = true;
+      loop.schedule(this::endRound, round.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void read(long series, List<Lookup> lookups) {
+    reading.put(series, lookups);
+    Set<CallKey> keys = lookups.stream().map(Lookup::key).collect(toSet());
+    CompletableFuture.supplyAsync(() -> source.read(series, keys), Thread::startVirtualThread)
+        .whenCompleteAsync((found, failure) -> finish(series, lookups, found, failure), loop);
+  }
+
+  private void finish(
+      long series, List<Lookup> lookups, Map<CallKey, Stored> found, @Nullable Throwable failure) {
+    reading.remove(series);
+    if (failure == null) {
+      roundsWithoutProgress = 0;
+      List<Lookup> later = waiting.remove(series);
+      lookups.forEach(lookup -> lookup.found(found.get(lookup.key())));
+      if (later != null) {
+        later.forEach(again);
+      }
+    } else {
+      LOG.debug("could not read stored answers", failure);
+      resting = true;
+      lookups.forEach(lookup -> add(series, lookup));
+    }
+    start();
+  }
+
+  private void endRound() {
+    counting = false;
+    resting = false;
+    boolean idle = waiting.isEmpty() && reading.isEmpty();
+    roundsWithoutProgress = idle ? 0 : roundsWithoutProgress + 1;
+    if (roundsWithoutProgress == MOST_ROUNDS_IF_SMALL + 1) {
+      LOG.warn("the store does not give back answers: jobs wait, and small statements pay again");
+    }
+    if (roundsWithoutProgress > MOST_ROUNDS_IF_SMALL) {
+      List<Lookup> givenUp = new ArrayList<>();
+      waiting.values().forEach(lookups -> giveUp(lookups, givenUp));
+      reading.values().forEach(lookups -> giveUp(lookups, givenUp));
+      waiting.values().removeIf(List::isEmpty);
+      givenUp.forEach(lookup -> lookup.found(null));
+    }
+    start();
+  }
+
+  private void giveUp(List<Lookup> lookups, List<Lookup> into) {
+    lookups.removeIf(
+        lookup ->
+            (roundsWithoutProgress > MOST_ROUNDS || !lookup.isOneOfMany()) && into.add(lookup));
+  }
+}

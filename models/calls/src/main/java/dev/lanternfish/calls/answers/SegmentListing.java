@@ -1,0 +1,45 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.lanternfish.store.ObjectStore;
+import java.util.List;
+
+/** One shelf's segments, as the store last listed them. */
+final class SegmentListing {
+  record Listed(Segment.Name name, ObjectStore.Listed file) {}
+
+  private final ObjectStore store;
+  private final long shelf;
+  private volatile ImmutableListMultimap<Long, Listed> bySeries = ImmutableListMultimap.of();
+  private volatile long begun;
+  private long succeeded;
+
+  SegmentListing(ObjectStore store, long shelf) {
+    this.store = store;
+    this.shelf = shelf;
+  }
+
+  static List<Listed> list(ObjectStore store, String prefix) {
+    return store.list(prefix).stream()
+        .flatMap(file -> Segment.Name.parse(file.key()).map(n -> new Listed(n, file)).stream())
+        .toList();
+  }
+
+  List<Listed> of(long series) {
+    return bySeries.get(series);
+  }
+
+  /** From a listing that begins after this call, and that callers share. Oldest first. Blocks. */
+  List<Listed> refresh() {
+    long before = begun;
+    synchronized (this) {
+      if (succeeded <= before) {
+        begun++;
+        bySeries = Multimaps.index(list(store, Shelf.prefix(shelf)), each -> each.name().series());
+        succeeded = begun;
+      }
+      return bySeries.values().asList();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads some shards of one {@link Segment}, a bounded piece at a time. Where it meets damage it
+ * scans the whole file instead, so only the answers that were hit are lost. Methods block.
+ */
+final class SegmentReader {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
+
+  /** Reading through a gap this small is quicker than another request. */
+  private static final int BRIDGED_BYTES = 256 << 10;
+
+  private static final int PIECE_BYTES = 2 << 20;
+
+  private record Range(int from, int to) {}
+
+  private final ObjectStore store;
+  private final ObjectStore.Listed file;
+
+  /** Each is empty if the file has no such offsets, or they are damaged. */
+  private final int[] answerOffsets;
+
+  private final int[] fingerprintOffsets;
+
+  SegmentReader(ObjectStore store, ObjectStore.Listed file) {
+    this.store = store;
+    this.file = file;
+    byte[] head = read(new Range(0, (int) Math.min(Segment.HEAD_BYTES, file.size())));
+    int version = head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
+    boolean hasDirectory =
+        version == Segment.VERSION_2
+            && Records.is(
+                Records.Kind.DIRECTORY, Arrays.copyOfRange(head, Integer.BYTES, head.length));
+    int body = Integer.BYTES + Records.HEADER_BYTES;
+    if (hasDirectory) {
+      answerOffsets = offsets(head, body);
+      fingerprintOffsets = offsets(head, body + Segment.OFFSETS * Integer.BYTES);
+    } else {
+      answerOffsets = version == Segment.VERSION_1 ? offsets(head, Integer.BYTES) : new int[0];
+      fingerprintOffsets = new int[0];
+    }
+  }
+
+  /** Hands over the fingerprints of the shards, and of no others. One may come twice. */
+  void fingerprints(BitSet shards, Consumer<List<Fingerprint>> reader) {
+    boolean sound = fingerprintOffsets.length > 0;
+    for (Range range : ranges(fingerprintOffsets, shards)) {
+      byte[] bytes = read(range);
+      List<Fingerprint> found = new ArrayList<>();
+      for (int shard : shards.stream().toArray()) {
+        int from = fingerprintOffsets[shard] - range.from();
+        int to = fingerprintOffsets[shard + 1] - range.from();
+        if (from >= 0 && to > from && to <= bytes.length) {
+          sound &= decodeFingerprints(Arrays.copyOfRange(bytes, from, to), found);
+        }
+      }
+      reader.accept(found);
+    }
+    if (!sound) {
+      entries(
+          shards,
+          entries ->
+              reader.accept(
+                  entries.stream()
+                      .filter(entry -> shards.get(entry.key().shard()))
+                      .map(Fingerprint::of)
+                      .toList()));
+    }
+  }
+
+  /** Hands over the answers of the shards, and any that lie between them. One may come twice. */
+  void entries(BitSet shards, Consumer<List<Entry>> reader) {
+    boolean sound = answerOffsets.length > 0;
+    for (Range range : ranges(answerOffsets, shards)) {
+      List<Entry> found = new ArrayList<>();
+      sound &= Entry.scan(read(range), found);
+      reader.accept(found);
+    }
+    if (!sound) {
+      LOG.warn("{} is damaged: the answers that are not will be used", store.uri(file.key()));
+      List<Entry> all = Entry.salvage(read(new Range(0, Math.toIntExact(file.size()))));
+      Lists.partition(all, 4096).forEach(reader);
+    }
+  }
+
+  private static boolean decodeFingerprints(byte[] record, List<Fingerprint> into) {
+    if (!Records.is(Records.Kind.FINGERPRINTS, record)) {
+      return false;
+    }
+    ByteBuffer in = ByteBuffer.wrap(record).position(Records.HEADER_BYTES);
+    while (in.remaining() >= Fingerprint.BYTES) {
+      into.add(new Fingerprint(in.getLong(), in.getLong()));
+    }
+    return true;
+  }
+
+  /** Offsets are trusted only if they rise and stay within the file. */
+  private int[] offsets(byte[] head, int at) {
+    if (head.length < at + Segment.OFFSETS * Integer.BYTES) {
+      return new int[0];
+    }
+    int[] offsets = new int[Segment.OFFSETS];
+    ByteBuffer.wrap(head).position(at).asIntBuffer().get(offsets);
+    boolean sound =
+        offsets[0] > 0
+            && offsets[Deal.SHARDS] <= file.size()
+            && IntStream.range(0, Deal.SHARDS).allMatch(i -> offsets[i] <= offsets[i + 1]);
+    return sound ? offsets : new int[0];
+  }
+
+  private static List<Range> ranges(int[] offsets, BitSet shards) {
+    List<Range> ranges = new ArrayList<>();
+    for (int shard = 0; shard < offsets.length - 1; shard++) {
+      int start = offsets[shard];
+      int end = offsets[shard + 1];
+      if (start < end && shards.get(shard)) {
+        boolean joins =
+            !ranges.isEmpty()
+                && start - ranges.getLast().to() <= BRIDGED_BYTES
+                && end - ranges.getLast().from() <= PIECE_BYTES;
+        ranges.add(new Range(joins ? ranges.removeLast().from() : start, end));
+      }
+    }
+    return ranges;
+  }
+
+  private byte[] read(Range range) {
+    byte[] bytes = new byte[range.to() - range.from()];
+    if (bytes.length > 0) {
+      try (ObjectStore.Reader reader = store.open(file.key())) {
+        reader.readFully(range.from(), bytes, 0, bytes.length);
+      }
+    }
+    return bytes;
+  }
+}

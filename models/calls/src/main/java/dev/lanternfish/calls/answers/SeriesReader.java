@@ -1,0 +1,66 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads back answers that the index has and the disk lacks, and keeps their neighbours too. */
+final class SeriesReader implements ReadThrough.Source {
+  private final ObjectStore store;
+  private final LocalAnswers local;
+  private final long shelf;
+  private final SegmentListing listing;
+
+  SeriesReader(ObjectStore store, LocalAnswers local, long shelf, SegmentListing listing) {
+    this.store = store;
+    this.local = local;
+    this.shelf = shelf;
+    this.listing = listing;
+  }
+
+  @Override
+  public Map<CallKey, Stored> read(long series, Set<CallKey> keys) {
+    try {
+      Map<CallKey, Stored> found = readListed(series, keys);
+      if (found.size() == keys.size()) {
+        return found;
+      }
+    } catch (StoreException e) {
+      // The series may have been merged since it was listed. Any other failure comes again.
+    }
+    listing.refresh();
+    return readListed(series, keys);
+  }
+
+  private Map<CallKey, Stored> readListed(long series, Set<CallKey> keys) {
+    BitSet shards = new BitSet();
+    keys.forEach(key -> shards.set(key.shard()));
+    Map<CallKey, Stored> found = new HashMap<>();
+    for (Listed segment : listing.of(series)) {
+      if (segment.name().mayHoldAny(shards)) {
+        new SegmentReader(store, segment.file())
+            .entries(shards, entries -> take(series, entries, keys, found));
+      }
+    }
+    return found;
+  }
+
+  private void take(
+      long series, List<Entry> entries, Set<CallKey> keys, Map<CallKey, Stored> found) {
+    for (Entry entry : entries) {
+      if (keys.contains(entry.key())) {
+        found.merge(
+            entry.key(),
+            entry.stored(),
+            (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
+      }
+    }
+    local.restore(shelf, series, entries);
+  }
+}

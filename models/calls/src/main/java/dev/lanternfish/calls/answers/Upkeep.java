@@ -1,0 +1,132 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What an {@link AnswerStore} does in the background: uploading, evicting, expiring, erasing. */
+final class Upkeep implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration UPLOADS = Duration.ofSeconds(1);
+  private static final Duration CHECKS = Duration.ofSeconds(5);
+  private static final Duration REPAIRS = Duration.ofSeconds(20);
+  private static final Duration EXPIRY = Duration.ofHours(6);
+
+  /** A node that is stopping waits so long for each segment to reach the store. */
+  private static final Duration LAST_UPLOAD = Duration.ofSeconds(5);
+
+  final SegmentWriter writer;
+  private final ObjectStore store;
+  private final LocalAnswers local;
+  private final Retirements retirements;
+  private final Runnable onIndexLost;
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(
+          4, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
+  private final Set<Long> shelves = ConcurrentHashMap.newKeySet();
+  private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
+
+  Upkeep(ObjectStore store, LocalAnswers local, Runnable onIndexLost) {
+    this.store = store;
+    this.local = local;
+    this.onIndexLost = onIndexLost;
+    retirements = new Retirements(store);
+    writer =
+        new SegmentWriter(
+            store, local, retirements::isRetired, shelf -> retirements.checkLater(List.of(shelf)));
+    shelves.addAll(local.shelves());
+    mayHaveMissedNews();
+    every(Duration.ZERO, UPLOADS, writer::upload);
+    every(Duration.ZERO, UPLOADS, local::keepUnderCap);
+    every(REPAIRS, REPAIRS, this::repairIndex);
+    every(Duration.ZERO, CHECKS, this::checkRetirements);
+    every(Duration.ofHours(1), EXPIRY, this::expire);
+  }
+
+  void noteUse(long shelf) {
+    shelves.add(shelf);
+    recentlyUsed.add(shelf);
+  }
+
+  void mayHaveMissedNews() {
+    retirements.checkLater(shelves);
+  }
+
+  /** Completes once the shelf is off this node's disk, and no more of it can reach the store. */
+  CompletableFuture<Void> retire(long shelf) {
+    retirements.retire(shelf);
+    return CompletableFuture.runAsync(() -> erase(shelf), Thread::startVirtualThread);
+  }
+
+  private void erase(long shelf) {
+    shelves.remove(shelf);
+    local.erase(shelf);
+    writer.awaitOpenUpload();
+  }
+
+  private void repairIndex() {
+    if (local.index.replaceIfFailed()) {
+      onIndexLost.run();
+      local.indexSpools();
+    }
+  }
+
+  private void checkRetirements() {
+    Set<Long> unused = new HashSet<>(shelves);
+    unused.removeIf(recentlyUsed::remove);
+    unused.stream().filter(retirements::isRetired).forEach(this::erase);
+    retirements.check(this::erase);
+  }
+
+  /** In the store, of any node and any shelf. */
+  private void expire() {
+    long now = System.currentTimeMillis();
+    mayHaveMissedNews();
+    local.expire(now);
+    deleteExpired(store, now);
+  }
+
+  static void deleteExpired(ObjectStore store, long nowMillis) {
+    SegmentListing.list(store, Shelf.ROOT).stream()
+        .filter(segment -> segment.name().expiresAtMillis() <= nowMillis)
+        .forEach(segment -> store.delete(segment.file().key()));
+  }
+
+  private void every(Duration first, Duration period, Runnable task) {
+    Runnable guarded =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            LOG.debug("the upkeep of answers will be tried again", e);
+          }
+        };
+    threads.scheduleWithFixedDelay(
+        guarded, first.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Uploads for as long as the store takes segments. The rest stays spooled for the next start. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    local.values.completeAll();
+    Thread last = Thread.startVirtualThread(writer::upload);
+    for (long before = -1; last.isAlive() && writer.segments() > before; ) {
+      before = writer.segments();
+      Uninterruptibles.joinUninterruptibly(last, LAST_UPLOAD);
+    }
+    if (local.values.spooledBytes() > 0) {
+      LOG.warn("some answers are not in the store yet, and wait in this node's directory");
+    }
+  }
+}

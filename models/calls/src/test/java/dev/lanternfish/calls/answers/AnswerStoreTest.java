@@ -1,0 +1,231 @@
+package dev.lanternfish.calls.answers;
+
+import static dev.lanternfish.calls.answers.Samples.DAY;
+import static dev.lanternfish.calls.answers.Samples.NOW;
+import static dev.lanternfish.calls.answers.Samples.SHELF;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+
+class AnswerStoreTest {
+  private static final long SMALL_DISK = 4 << 20;
+  private static final long LARGE_DISK = 1 << 30;
+  private static final int VECTOR = 6144;
+
+  private final Samples samples = new Samples();
+  private final WatchedStore store = new WatchedStore();
+  @TempDir private Path root;
+
+  @Test
+  void moreAnswersThanFitOnTheDiskAreAllFoundAlsoAfterAWipe() throws IOException {
+    List<Entry> entries = samples.entries(8000, VECTOR);
+    try (Worker worker = start("a", SMALL_DISK)) {
+      Lists.partition(entries, 100).forEach(worker::put);
+      assertThat(worker.find(entries)).isEqualTo(entries);
+    }
+    assertThat(valueBytes("a")).isLessThanOrEqualTo(SMALL_DISK);
+    try (Worker restarted = start("a", SMALL_DISK);
+        Worker wiped = start("b", SMALL_DISK)) {
+      assertThat(restarted.find(entries)).isEqualTo(entries);
+      assertThat(wiped.find(entries)).isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void aMissReadsNothingAndAHitIsReadOnce() {
+    List<Entry> entries = stored(samples.entries(5000, 100));
+    try (Worker worker = start("b", LARGE_DISK)) {
+      assertThat(worker.find(samples.entries(1, 100))).isEmpty();
+      int afterIndex = store.reads.get();
+      assertThat(worker.find(samples.entries(5000, 100))).isEmpty();
+      assertThat(store.reads).hasValue(afterIndex);
+
+      assertThat(worker.find(entries)).isEqualTo(entries);
+      int afterHits = store.reads.get();
+      assertThat(worker.find(entries)).isEqualTo(entries);
+      assertThat(store.reads).hasValue(afterHits);
+    }
+    store.reads.set(0);
+    try (Worker restarted = start("b", LARGE_DISK)) {
+      assertThat(restarted.find(entries)).isEqualTo(entries);
+      assertThat(store.reads).hasValue(0);
+    }
+  }
+
+  @Test
+  void whileTheStoreIsDownAnswersAreSpooledUntilThereIsNoRoomAndOutliveARestart() {
+    store.refusesWrites = true;
+    List<Entry> entries = samples.entries(1000, VECTOR);
+    try (Worker worker = start("a", SMALL_DISK)) {
+      worker.find(worker.put(entries.subList(0, 200)));
+      assertThat(worker.answers.hasRoom()).isTrue();
+      worker.put(entries.subList(200, 1000));
+      assertThat(worker.find(entries)).isEqualTo(entries);
+      assertThat(worker.answers.hasRoom()).isFalse();
+    }
+    store.refusesWrites = false;
+    try (Worker restarted = start("a", SMALL_DISK)) {
+      eventually(restarted.answers::hasRoom);
+    }
+    assertThat(foundByANewWorker(entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void answersThatTheDiskRefusesStillReachTheStore() throws IOException {
+    List<Entry> entries = samples.entries(100, VECTOR);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      Files.delete(root.resolve("a/values"));
+      worker.put(entries);
+    }
+    assertThat(foundByANewWorker(entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void aLargeStatementWaitsForAStoreThatGivesNothingBackAndASmallOneDoesNot() {
+    List<Entry> entries = stored(samples.entries(100, 100));
+    try (Worker worker = start("b", LARGE_DISK)) {
+      worker.find(samples.entries(1, 1));
+      store.refusesReads = true;
+      var large = worker.find(entries, true);
+      assertThat(worker.find(entries, false).join()).isEmpty();
+      assertThat(large).isNotDone();
+      store.refusesReads = false;
+      assertThat(large.join()).isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void theNewestAnswerWinsInWhateverOrderSegmentsAreLoaded() {
+    Entry old = samples.entries(1, 100).getFirst();
+    var fresh = List.of(Entry.of(old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1])));
+    stored(fresh);
+    stored(List.of(old));
+    assertThat(foundByANewWorker(fresh)).isEqualTo(fresh);
+  }
+
+  @Test
+  void aDamagedDiskIsMadeGoodFromTheStore() throws IOException {
+    List<Entry> entries = stored(samples.entries(500, VECTOR));
+    for (Path file : valueFiles("a")) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[100] ^= 1;
+      Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+    }
+    try (Worker restarted = start("a", LARGE_DISK)) {
+      assertThat(restarted.find(entries)).isEqualTo(entries);
+    }
+    Files.writeString(root.resolve("a/v1/CURRENT"), "damaged");
+    try (Worker restarted = start("a", LARGE_DISK)) {
+      assertThat(restarted.find(entries)).isEqualTo(entries);
+    }
+  }
+
+  @Test
+  void anAnswerBoughtElsewhereReachesItsOwner() {
+    store.refusesWrites = true;
+    try (Worker owner = start("a", LARGE_DISK);
+        Worker other = start("b", LARGE_DISK)) {
+      other.dealAllTo(owner.self().peer());
+      List<Entry> entries = other.put(samples.entries(10, 100));
+      eventually(() -> owner.find(entries).equals(entries));
+    }
+  }
+
+  @Test
+  void aRetiredShelfLeavesNothingThoughAStatementGoesOn() {
+    try (Worker worker = start("a", LARGE_DISK)) {
+      List<Entry> before = worker.put(samples.entries(10, 100));
+      eventually(() -> !store.list(Shelf.ROOT).isEmpty());
+      AnswerStore.retire(store, SHELF, worker::erase);
+      assertThat(worker.find(before)).isEmpty();
+
+      List<Entry> after = worker.put(samples.entries(10, 100));
+      assertThat(worker.find(after)).isEqualTo(after);
+      eventually(() -> valueFiles("a").isEmpty());
+    }
+    assertThat(store.list(Shelf.ROOT)).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatWasDownErasesARetiredShelfAndItsSpool() {
+    List<Entry> entries = stored(samples.entries(10, 100));
+    store.refusesWrites = true;
+    stored(samples.entries(10, 100));
+    store.refusesWrites = false;
+    AnswerStore.retire(store, SHELF, () -> {});
+    try (Worker restarted = start("a", LARGE_DISK)) {
+      eventually(() -> valueFiles("a").isEmpty() && store.list(Shelf.ROOT).isEmpty());
+      assertThat(restarted.find(entries)).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyItsOwnerMayReadItsFiles() throws IOException {
+    stored(samples.entries(1, 100));
+    assertThat(Files.getPosixFilePermissions(root.resolve("a")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(Files.getPosixFilePermissions(valueFiles("a").getFirst()))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void anAnswerThatVersionOneKeptOnlyOnDiskIsFoundAndStored() throws Exception {
+    List<Entry> entries = samples.entries(1, 100);
+    Entry entry = entries.getFirst();
+    start("a", LARGE_DISK).close();
+    MoreFiles.deleteDirectoryContents(root.resolve("a/v1"));
+    try (RocksDB old = RocksDB.open(root.resolve("a/v1").toString())) {
+      byte[] key = entry.key().write(ByteBuffer.allocate(41).putLong(7).put((byte) 0)).array();
+      old.put(key, Arrays.copyOfRange(entry.bytes(), 40, entry.bytes().length));
+    }
+    try (Worker upgraded = start("a", LARGE_DISK)) {
+      assertThat(upgraded.find(entries)).isEqualTo(entries);
+    }
+    assertThat(foundByANewWorker(entries)).isEqualTo(entries);
+  }
+
+  private Worker start(String directory, long diskBytes) {
+    return new Worker(root.resolve(directory), store, diskBytes);
+  }
+
+  private List<Entry> stored(List<Entry> entries) {
+    try (Worker worker = start("a", LARGE_DISK)) {
+      return worker.put(entries);
+    }
+  }
+
+  private List<Entry> foundByANewWorker(List<Entry> entries) {
+    try (Worker worker = start("new", LARGE_DISK)) {
+      return worker.find(entries);
+    }
+  }
+
+  private List<Path> valueFiles(String directory) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(directory).resolve("values"))) {
+      return files.toList();
+    }
+  }
+
+  private long valueBytes(String directory) throws IOException {
+    return valueFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  private static void eventually(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.lanternfish.calls.answers;
+
+import static dev.lanternfish.calls.answers.Samples.DAY;
+import static dev.lanternfish.calls.answers.Samples.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.calls.answers.LocalAnswers.Found;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentTest {
+  private static final long SHELF = 7;
+
+  private final Samples samples = new Samples();
+  private final WatchedStore store = new WatchedStore();
+  private LocalAnswers first;
+  private LocalAnswers second;
+  private SegmentWriter writer;
+
+  @BeforeEach
+  void open(@TempDir Path directory) throws Exception {
+    first = new LocalAnswers(directory.resolve("first"), 4 << 20, 1 << 30);
+    second = new LocalAnswers(directory.resolve("second"), 4 << 20, 1 << 30);
+    writer = new SegmentWriter(store, first, _ -> false, _ -> {});
+  }
+
+  @AfterEach
+  void close() {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void aNewOwnerIndexesItsShardsAndReadsNothingTwice() {
+    List<Entry> entries = upload(samples.entries(5000, 100));
+    BitSet shards = new BitSet();
+    IntStream.of(0, 3, 700, 1023).forEach(shards::set);
+
+    load(second, shards);
+    int readOnce = store.reads.get();
+    load(second, shards);
+    load(first, shards);
+
+    assertThat(known(second, entries))
+        .isNotEmpty()
+        .isEqualTo(entries.stream().filter(entry -> shards.get(entry.key().shard())).toList());
+    assertThat(store.reads).hasValue(readOnce);
+    load(second, Segment.allShards());
+    assertThat(known(second, entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void aSegmentOfOtherShardsIsNotOpened() {
+    upload(samples.entries(5000, 1).stream().filter(entry -> entry.key().shard() == 5).toList());
+    BitSet shards = new BitSet();
+    shards.set(6, 100);
+
+    load(second, shards);
+
+    assertThat(store.reads).hasValue(0);
+  }
+
+  @Test
+  void anAnswerIsFoundAfterItsSegmentWasMergedAway() {
+    Entry early = upload(samples.entries(1, 100)).getFirst();
+    var listing = new SegmentListing(store, SHELF);
+    long series = listing.refresh().getFirst().name().series();
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 250; i++) {
+      entries.addAll(upload(samples.entries(2, 100)));
+    }
+
+    assertThat(store.list(Shelf.ROOT)).hasSizeLessThanOrEqualTo(20);
+    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key())))
+        .containsOnlyKeys(early.key());
+    load(second, Segment.allShards());
+    assertThat(known(second, entries)).isEqualTo(entries);
+  }
+
+  @Test
+  void whatHasExpiredGoesFromTheDiskAndTheStore() {
+    List<Entry> sooner = upload(samples.entries(10, 2000, NOW + DAY));
+    first.values.completeAll();
+    List<Entry> later = upload(samples.entries(10, 2000, NOW + 2 * DAY));
+
+    first.expire(NOW + DAY);
+    Upkeep.deleteExpired(store, NOW + DAY);
+
+    assertThat(known(first, sooner)).isEmpty();
+    assertThat(known(first, later)).isEqualTo(later);
+    assertThat(store.list(Shelf.ROOT)).hasSize(1);
+    writer.upload();
+    first.expire(NOW + 2 * DAY);
+    assertThat(first.shelves()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFlippedBitCostsAtMostTheAnswerThatItHits(int version) {
+    List<Entry> entries = samples.entries(300, 37);
+    byte[] sound = version == 1 ? versionOne(entries) : Segment.encode(entries);
+    assertThat(readable(sound, entries)).isEqualTo(300);
+    Random random = new Random(2);
+    for (int round = 0; round < 500; round++) {
+      byte[] damaged = sound.clone();
+      int at = round < 20 ? round : random.nextInt(sound.length);
+      damaged[at] ^= (byte) (1 << random.nextInt(8));
+      int least = at < sound.length - Entry.size(entries) ? 300 : 299;
+      assertThat(readable(damaged, entries)).as("byte %d", at).isEqualTo(least);
+    }
+  }
+
+  @Test
+  void aFileThatIsCutOffGivesWhatItStillHas() {
+    List<Entry> entries = samples.entries(300, 37);
+    byte[] sound = Segment.encode(entries);
+    assertThat(readable(Arrays.copyOf(sound, sound.length - 1), entries)).isEqualTo(299);
+    for (int length : new int[] {0, 3, 100, Segment.HEAD_BYTES + 5}) {
+      assertThat(readable(Arrays.copyOf(sound, length), entries)).isZero();
+    }
+  }
+
+  /** How many of the entries are both indexed and read back exactly. */
+  private long readable(byte[] file, List<Entry> entries) {
+    store.put("segment", file);
+    ObjectStore.Listed listed = store.stat("segment").orElseThrow();
+    Set<Fingerprint> indexed = new HashSet<>();
+    Set<ByteBuffer> read = new HashSet<>();
+    new SegmentReader(store, listed).fingerprints(Segment.allShards(), indexed::addAll);
+    new SegmentReader(store, listed)
+        .entries(
+            Segment.allShards(), some -> some.forEach(e -> read.add(ByteBuffer.wrap(e.bytes()))));
+    return entries.stream()
+        .filter(
+            e -> indexed.contains(Fingerprint.of(e)) && read.contains(ByteBuffer.wrap(e.bytes())))
+        .count();
+  }
+
+  private static byte[] versionOne(List<Entry> entries) {
+    int head = (Deal.SHARDS + 2) * Integer.BYTES;
+    ByteBuffer out = ByteBuffer.allocate(head + (int) Entry.size(entries));
+    out.putInt(0x4C464101).position(head);
+    for (int shard = 0; shard <= Deal.SHARDS; shard++) {
+      out.putInt((shard + 1) * Integer.BYTES, out.position());
+      for (Entry entry : entries) {
+        if (entry.key().shard() == shard) {
+          out.put(entry.bytes());
+        }
+      }
+    }
+    return out.array();
+  }
+
+  private void load(LocalAnswers local, BitSet shards) {
+    new SegmentLoader(store, local.index, SHELF, new SegmentListing(store, SHELF))
+        .load(shards)
+        .join();
+  }
+
+  private List<Entry> upload(List<Entry> entries) {
+    writer.add(SHELF, entries);
+    assertThat(writer.upload()).isTrue();
+    return entries;
+  }
+
+  private static List<Entry> known(LocalAnswers local, List<Entry> entries) {
+    var found = local.get(SHELF, entries.stream().map(Entry::key).toList(), NOW).iterator();
+    return entries.stream().filter(_ -> !(found.next() instanceof Found.Nowhere)).toList();
+  }
+}

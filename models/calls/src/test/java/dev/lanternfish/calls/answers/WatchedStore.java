@@ -1,0 +1,29 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A store that can refuse writes or reads, and that counts the reads. */
+final class WatchedStore extends InMemoryStore {
+  final AtomicInteger reads = new AtomicInteger();
+  volatile boolean refusesWrites;
+  volatile boolean refusesReads;
+
+  @Override
+  public void put(String key, byte[] content) {
+    if (refusesWrites) {
+      throw StoreException.unclear("the store is down", null);
+    }
+    super.put(key, content);
+  }
+
+  @Override
+  public Reader open(String key) {
+    reads.incrementAndGet();
+    if (refusesReads) {
+      throw StoreException.unclear("the store is down", null);
+    }
+    return super.open(key);
+  }
+}

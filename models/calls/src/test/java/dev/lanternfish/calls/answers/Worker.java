@@ -1,0 +1,123 @@
+package dev.lanternfish.calls.answers;
+
+import static dev.lanternfish.calls.answers.Samples.SHELF;
+
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.store.ObjectStore;
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** An answer store with a loop and a port of its own. It owns every shard unless told otherwise. */
+final class Worker implements Membership, AutoCloseable {
+  private record Asked(CallKey key, boolean isOneOfMany, CompletableFuture<Stored> answer)
+      implements AnswerStore.Lookup {
+    @Override
+    public void found(Stored stored) {
+      answer.complete(stored);
+    }
+  }
+
+  final AnswerStore answers;
+  private final Transport transport = new Transport("test", 1);
+  private final EventLoop loop = transport.group().next();
+  private final RpcServer rpc =
+      RpcServer.start(transport, new RpcServer.Config("w", "127.0.0.1", null, 0, "for tests"));
+  private volatile Deal deal = new Deal(List.of(rpc.self()));
+
+  Worker(Path directory, ObjectStore store, long diskBytes) {
+    var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
+    answers = new AnswerStore(directory, limits, store, loop, new Flusher(loop), rpc, this);
+  }
+
+  void dealAllTo(Peer owner) {
+    deal = new Deal(List.of(owner));
+    loop.submit(answers::dealsChanged).syncUninterruptibly();
+  }
+
+  List<Entry> put(List<Entry> entries) {
+    loop.submit(() -> entries.forEach(entry -> answers.put(SHELF, entry.key(), entry.stored())))
+        .syncUninterruptibly();
+    return entries;
+  }
+
+  /** Those of the entries that it gives back exactly. */
+  List<Entry> find(List<Entry> entries) {
+    return find(entries, true).join();
+  }
+
+  CompletableFuture<List<Entry>> find(List<Entry> entries, boolean large) {
+    List<Asked> asked =
+        entries.stream()
+            .map(each -> new Asked(each.key(), large, new CompletableFuture<>()))
+            .toList();
+    loop.execute(() -> asked.forEach(lookup -> answers.lookUp(SHELF, lookup)));
+    return CompletableFuture.allOf(
+            asked.stream().map(Asked::answer).toArray(CompletableFuture[]::new))
+        .orTimeout(2, TimeUnit.MINUTES)
+        .thenApply(
+            _ -> {
+              var found = asked.iterator();
+              return entries.stream()
+                  .filter(
+                      entry ->
+                          found.next().answer().join() instanceof Stored stored
+                              && Arrays.equals(
+                                  Entry.of(entry.key(), stored).bytes(), entry.bytes()))
+                  .toList();
+            });
+  }
+
+  void erase() {
+    CompletableFuture.completedFuture(SHELF).thenComposeAsync(answers::erase, loop).join();
+  }
+
+  @Override
+  public Member self() {
+    return new Member(rpc.self(), Member.Role.WORKER, Member.State.ACTIVE, 0, 0);
+  }
+
+  @Override
+  public List<Member> members() {
+    return List.of(self());
+  }
+
+  @Override
+  public Optional<Deal> deal(String gateway) {
+    return Optional.of(deal);
+  }
+
+  @Override
+  public Optional<String> keeper() {
+    return Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Load>> loads() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
+  @Override
+  public void onChange(Consumer<Membership> listener) {}
+
+  @Override
+  public void close() {
+    rpc.close();
+    transport.close();
+    answers.close();
+  }
+}
