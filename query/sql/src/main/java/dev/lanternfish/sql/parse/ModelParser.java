@@ -33,6 +33,9 @@ final class ModelParser {
     }
     if (tokens.accept("alter", object)) {
       String name = tokens.name();
+      if (!gateway && tokens.accept("set", "default")) {
+        return Optional.of(new ModelStatement.SetDefaultModel(name));
+      }
       List<String> reset = List.of();
       Map<String, String> options = Map.of();
       if (tokens.accept("reset")) {

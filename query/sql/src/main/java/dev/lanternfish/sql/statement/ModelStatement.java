@@ -21,6 +21,8 @@ public sealed interface ModelStatement extends Statement {
   record AlterModel(String name, Map<String, String> options, List<String> reset)
       implements ModelStatement {}
 
+  record SetDefaultModel(String name) implements ModelStatement {}
+
   record DropModel(String name, boolean ifExists) implements ModelStatement {}
 
   /** Without a model, it clears every model's answers. */

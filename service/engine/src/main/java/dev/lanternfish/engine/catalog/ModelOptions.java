@@ -46,7 +46,6 @@ final class ModelOptions {
             .optional("temperature", ModelOptions::temperature)
             .orElse(Optional.of(0.0))
             .orElse(null);
-    int cap = given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0);
     var model =
         new Model(
             entry.name(),
@@ -57,7 +56,7 @@ final class ModelOptions {
             prices(given),
             temperature,
             given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
-            cap,
+            given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0),
             given.optional("pack_rows", upTo(MAX_PACK_ROWS)).orElse(1),
             constant(given, "structured_output", Model.StructuredOutput.SCHEMA),
             given.optional("system_message", Quantities::flag).orElse(true),
@@ -69,7 +68,7 @@ final class ModelOptions {
                 .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
                 .orElse(DEFAULT_CACHE_TTL),
             entry.cacheGeneration(),
-            new Model.Origin(gateway.url().toString(), cap));
+            entry.origin());
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
       if (kind == Model.Kind.EMBEDDING && entry.options().containsKey(option)) {

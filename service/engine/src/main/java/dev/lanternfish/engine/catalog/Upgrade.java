@@ -20,6 +20,7 @@ public final class Upgrade {
             old -> {
               Tables.requireOwnFiles(old, store);
               return Change.NONE;
-            }));
+            },
+            ModelUpgrade::changeOf));
   }
 }

@@ -10,6 +10,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** Finds the views that a change to a relation would break, and keeps the others in step. */
 final class Dependents {
@@ -32,6 +33,21 @@ final class Dependents {
   static List<RelationEntry> ofColumn(Draft catalog, RelationEntry table, int position) {
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(view -> view.dependsOn(table.qualifiedName(), position))
+        .toList();
+  }
+
+  /** The views whose own queries hold {@code model => 'name'}. */
+  static List<RelationEntry> ofModel(Draft catalog, String model) {
+    Pattern argument =
+        Pattern.compile(
+            "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'"
+                + Pattern.quote(model.replace("'", "''"))
+                + "'(?!')");
+    return catalog.list(Keyspace.RELATIONS).stream()
+        .filter(
+            entry ->
+                entry.body() instanceof RelationEntry.View view
+                    && argument.matcher(view.sql()).find())
         .toList();
   }
 

@@ -3,14 +3,19 @@ package dev.lanternfish.engine.ddl;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.ModelStatement;
 import dev.lanternfish.sql.statement.ModelStatement.AlterGateway;
 import dev.lanternfish.sql.statement.ModelStatement.AlterModel;
@@ -19,7 +24,9 @@ import dev.lanternfish.sql.statement.ModelStatement.CreateGateway;
 import dev.lanternfish.sql.statement.ModelStatement.CreateModel;
 import dev.lanternfish.sql.statement.ModelStatement.DropGateway;
 import dev.lanternfish.sql.statement.ModelStatement.DropModel;
+import dev.lanternfish.sql.statement.ModelStatement.SetDefaultModel;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +53,7 @@ public final class ModelCommands {
       case DropGateway drop -> dropGateway(drop);
       case CreateModel create -> createModel(create);
       case AlterModel alter -> alterModel(alter);
+      case SetDefaultModel set -> setDefault(set);
       case DropModel drop -> dropModel(drop);
       case ClearModelCache clear -> clearCache(clear);
     };
@@ -55,21 +63,44 @@ public final class ModelCommands {
     Gateway gateway = GatewayOptions.parse(create.name(), create.options());
     if (!scope.skipsExisting(create.ifNotExists(), Keyspace.GATEWAYS, create.name())) {
       changeGateway(catalog -> catalog.create(Keyspace.GATEWAYS, create.name(), gateway));
+      noteSharedUrl(gateway);
     }
     return "CREATE GATEWAY";
   }
 
   private String alterGateway(AlterGateway alter) {
+    Gateway before = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
     changeGateway(
-        catalog ->
-            catalog.update(
-                Keyspace.GATEWAYS,
-                alter.name(),
-                old ->
-                    GatewayOptions.parse(
-                        old.name(),
-                        merge(GatewayOptions.of(old), alter.options(), alter.reset()))));
+        catalog -> catalog.update(Keyspace.GATEWAYS, alter.name(), old -> altered(old, alter)));
+    Gateway after = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
+    if (!after.url().equals(before.url())) {
+      notice("stored answers are kept; if the new URL serves other models, CLEAR MODEL CACHE");
+      noteSharedUrl(after);
+    }
     return "ALTER GATEWAY";
+  }
+
+  /** A round trip was vouched for on one route only. */
+  private static Gateway altered(Gateway old, AlterGateway alter) {
+    Map<String, String> options = merge(GatewayOptions.of(old), alter.options(), alter.reset());
+    if (!old.url().toString().equals(options.get("url"))
+        && !alter.options().containsKey("min_round_trip")) {
+      options.remove("min_round_trip");
+    }
+    return GatewayOptions.parse(old.name(), options);
+  }
+
+  private void noteSharedUrl(Gateway gateway) {
+    for (Gateway other : scope.catalog().list(Keyspace.GATEWAYS)) {
+      if (!other.name().equals(gateway.name()) && other.url().equals(gateway.url())) {
+        notice(
+            "gateway \"%s\" has the same URL, where the two quotas add up".formatted(other.name()));
+      }
+    }
+  }
+
+  private void notice(String message) {
+    scope.caller().notice(Notice.of(message));
   }
 
   private void changeGateway(Edit edit) {
@@ -92,7 +123,8 @@ public final class ModelCommands {
       scope.change(
           catalog -> {
             for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
-              if (drop.name().equals(model.options().get("gateway"))) {
+              if (drop.name().equals(model.options().get("gateway"))
+                  || drop.name().equals(model.options().get("fallback_gateway"))) {
                 throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop gateway %s because model %s uses it"
@@ -107,46 +139,90 @@ public final class ModelCommands {
 
   private String createModel(CreateModel create) {
     if (!scope.skipsExisting(create.ifNotExists(), Keyspace.MODELS, create.name())) {
-      long generation = newGeneration();
+      var model =
+          new ModelEntry(
+              create.name(),
+              create.options(),
+              false,
+              newGeneration(),
+              Model.Origin.NONE,
+              Access.ownedBy(scope.user()));
       scope.change(
-          catalog -> {
-            long last =
-                catalog.list(Keyspace.MODELS).stream()
-                    .mapToLong(ModelEntry::position)
-                    .max()
-                    .orElse(0);
-            var model =
-                new ModelEntry(
-                    create.name(),
-                    create.options(),
-                    last + 1,
-                    generation,
-                    Access.ownedBy(scope.user()));
-            catalog.create(Keyspace.MODELS, create.name(), checked(model, catalog));
-          });
+          catalog ->
+              catalog.create(Keyspace.MODELS, create.name(), defaultIfFirst(model, catalog)));
     }
     return "CREATE MODEL";
   }
 
+  private static ModelEntry defaultIfFirst(ModelEntry model, Draft catalog) {
+    return model.withDefault(ModelEntry.ofKind(catalog, model.resolve(catalog).kind()).isEmpty());
+  }
+
   private String alterModel(AlterModel alter) {
+    Model before = model(alter.name());
     scope.change(
         catalog ->
             catalog.update(
                 Keyspace.MODELS,
                 alter.name(),
-                old ->
-                    checked(
-                        old.withOptions(merge(old.options(), alter.options(), alter.reset())),
-                        catalog)));
+                old -> {
+                  ModelEntry changed =
+                      old.withOptions(merge(old.options(), alter.options(), alter.reset()));
+                  return changed.resolve(catalog).kind() == old.resolve(catalog).kind()
+                      ? changed
+                      : defaultIfFirst(changed, catalog);
+                }));
+    notice(
+        sharesAnswers(before, model(alter.name()))
+            ? "stored answers are kept"
+            : "the model starts afresh: its stored answers no longer apply");
+    return "ALTER MODEL";
+  }
+
+  private static boolean sharesAnswers(Model before, Model after) {
+    Question any = ModelFunction.COMPLETE.question(List.of());
+    return Arrays.equals(AnswerIdentity.of(before, any), AnswerIdentity.of(after, any))
+        && before.kind() == after.kind()
+        && before.reuseAnswers() == after.reuseAnswers()
+        && before.sharing() == after.sharing();
+  }
+
+  private String setDefault(SetDefaultModel set) {
+    scope.change(
+        catalog -> {
+          Model.Kind kind = catalog.require(Keyspace.MODELS, set.name()).resolve(catalog).kind();
+          for (ModelEntry model : ModelEntry.ofKind(catalog, kind)) {
+            catalog.put(
+                Keyspace.MODELS, model.name(), model.withDefault(model.name().equals(set.name())));
+          }
+        });
     return "ALTER MODEL";
   }
 
   private String dropModel(DropModel drop) {
     if (!scope.skipsMissing(drop.ifExists(), Keyspace.MODELS, drop.name())) {
-      eraseAfterCommit(scope.catalog().require(Keyspace.MODELS, drop.name()));
-      scope.change(catalog -> catalog.remove(Keyspace.MODELS, drop.name()));
+      ModelEntry entry = scope.catalog().require(Keyspace.MODELS, drop.name());
+      Model.Kind kind = entry.resolve(scope.catalog()).kind();
+      scope.change(
+          catalog -> {
+            Dependents.requireNone(
+                Dependents.ofModel(catalog, drop.name()),
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "drop model " + drop.name());
+            catalog.remove(Keyspace.MODELS, drop.name());
+          });
+      eraseAfterCommit(entry);
+      if (entry.defaultOfKind() && !ModelEntry.ofKind(scope.catalog(), kind).isEmpty()) {
+        notice(
+            "there is no default %s model now; choose one with ALTER MODEL ... SET DEFAULT"
+                .formatted(Quantities.print(kind)));
+      }
     }
     return "DROP MODEL";
+  }
+
+  private Model model(String name) {
+    return scope.catalog().require(Keyspace.MODELS, name).resolve(scope.catalog());
   }
 
   private String clearCache(ClearModelCache clear) {
@@ -173,11 +249,6 @@ public final class ModelCommands {
   /** Random, so that a model never finds the answers of a dropped one with its name. */
   private static long newGeneration() {
     return ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-  }
-
-  private static ModelEntry checked(ModelEntry model, Draft catalog) {
-    model.resolve(catalog);
-    return model;
   }
 
   private static Map<String, String> merge(

@@ -28,7 +28,6 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -203,19 +202,26 @@ public final class StatementCatalog implements CatalogView {
     scope.require(new Need.OnModel(entry.name(), Privilege.USAGE));
     Model model = entry.resolve(definitions);
     effects.gateways.add(model.gateway().name());
+    if (model.fallback() != null) {
+      effects.gateways.add(model.fallback().name());
+    }
     return model;
   }
 
   private static ModelEntry defaultModel(Draft definitions, Model.Kind kind) {
-    return definitions.list(Keyspace.MODELS).stream()
-        .filter(model -> model.resolve(definitions).kind() == kind)
-        .min(Comparator.comparingLong(ModelEntry::position))
+    List<ModelEntry> models = ModelEntry.ofKind(definitions, kind);
+    String problem =
+        models.isEmpty()
+            ? "there is no %s model: define one with CREATE MODEL"
+            : "there is no default %s model: name one with model =>, or use ALTER MODEL ... SET DEFAULT";
+    return models.stream()
+        .filter(ModelEntry::defaultOfKind)
+        .findFirst()
         .orElseThrow(
             () ->
                 new SqlException(
                     SqlState.UNDEFINED_OBJECT,
-                    "there is no %s model: define one with CREATE MODEL"
-                        .formatted(kind.name().toLowerCase(Locale.ROOT))));
+                    problem.formatted(kind.name().toLowerCase(Locale.ROOT))));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.settings.Quantities;
@@ -34,7 +35,9 @@ final class DefinitionTables {
         .bigint("requests_per_minute", row -> limit(row.gateway().quota().requestsPerMinute()))
         .bigint("tokens_per_minute", row -> limit(row.gateway().quota().tokensPerMinute()))
         .bigint("max_in_flight", row -> limit(row.gateway().quota().maxInFlight()))
-        .text("timeout", row -> Quantities.print(row.gateway().timeout()));
+        .text("timeout", row -> Quantities.print(row.gateway().timeout()))
+        .text("token_counting", row -> row.gateway().quota().tokenCounting())
+        .text("min_round_trip", row -> Quantities.print(row.gateway().quota().minRoundTrip()));
   }
 
   private record GatewayRow(Gateway gateway, boolean inFull) {}
@@ -48,26 +51,33 @@ final class DefinitionTables {
     return limit == Quota.NONE ? null : limit;
   }
 
-  private static BuiltInTable<Model> models() {
+  private static BuiltInTable<ModelRow> models() {
     return BuiltInTable.inSystem(
             "models",
             scope ->
                 scope.catalog().list(Keyspace.MODELS).stream()
-                    .map(model -> model.resolve(scope.catalog()))
+                    .map(entry -> new ModelRow(entry, entry.resolve(scope.catalog())))
                     .toList())
-        .text("name", Model::name)
-        .text("gateway", model -> model.gateway().name())
-        .text("kind", Model::kind)
-        .text("remote_name", Model::remoteName)
-        .number("input_price", Model::inputPrice)
-        .number("output_price", Model::outputPrice)
-        .number("temperature", Model::temperature)
+        .text("name", row -> row.model().name())
+        .text("gateway", row -> row.model().gateway().name())
+        .text("kind", row -> row.model().kind())
+        .text("remote_name", row -> row.model().remoteName())
+        .number("input_price", row -> row.model().inputPrice())
+        .number("output_price", row -> row.model().outputPrice())
+        .number("temperature", row -> row.model().temperature())
         .integer(
             "max_output_tokens",
-            model -> model.maxOutputTokens() == 0 ? null : model.maxOutputTokens())
-        .integer("pack_rows", Model::packRows)
-        .text("cache_ttl", model -> Quantities.print(model.cacheTtl()));
+            row -> row.model().maxOutputTokens() == 0 ? null : row.model().maxOutputTokens())
+        .integer("pack_rows", row -> row.model().packRows())
+        .text("cache_ttl", row -> Quantities.print(row.model().cacheTtl()))
+        .bool("is_default", row -> row.entry().defaultOfKind())
+        .text("fallback_gateway", row -> row.entry().options().get("fallback_gateway"))
+        .number("cached_input_price", row -> row.model().prices().cachedInput())
+        .bool("reuse_answers", row -> row.model().reuseAnswers())
+        .text("share_answers", row -> row.model().sharing());
   }
+
+  private record ModelRow(ModelEntry entry, Model model) {}
 
   private static BuiltInTable<RoleEntry> users() {
     return BuiltInTable.inSystem(
