@@ -14,6 +14,7 @@
     <module>query/plan</module>
     <module>query/sql</module>
     <module>query/planner</module>
+    <module>models/proxy</module>
     <module>query/exec</module>
     <module>query/operators</module>
     <module>storage/store</module>

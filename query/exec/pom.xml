@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.lanternfish</groupId>
+      <artifactId>lanternfish-proxy</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.lanternfish</groupId>
       <artifactId>lanternfish-expr</artifactId>
       <version>${project.version}</version>
     </dependency>

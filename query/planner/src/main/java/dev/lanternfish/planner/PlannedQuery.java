@@ -7,6 +7,7 @@ import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -21,8 +22,18 @@ public final class PlannedQuery {
    */
   private final Supplier<CallReport> report;
 
+  private final Supplier<List<ProxySite>> proxySites;
+  private final Function<Map<Integer, String>, PlannedQuery> withProxies;
+
   PlannedQuery(
-      DistributedPlan plan, PlanText text, List<SiteEstimate> sites, Supplier<CallReport> report) {
+      DistributedPlan plan,
+      PlanText text,
+      List<SiteEstimate> sites,
+      Supplier<CallReport> report,
+      Supplier<List<ProxySite>> proxySites,
+      Function<Map<Integer, String>, PlannedQuery> withProxies) {
+    this.proxySites = proxySites;
+    this.withProxies = withProxies;
     this.plan = plan;
     this.text = text;
     this.sites = sites;
@@ -31,6 +42,16 @@ public final class PlannedQuery {
 
   public DistributedPlan plan() {
     return plan;
+  }
+
+  public List<ProxySite> proxySites() {
+    boolean any = plan.callSites().stream().anyMatch(site -> site.agreement() != null);
+    return any ? proxySites.get() : List.of();
+  }
+
+  /** Takes the keys of stored proxies, by call site. */
+  public PlannedQuery withProxies(Map<Integer, String> proxies) {
+    return proxies.isEmpty() ? this : withProxies.apply(proxies);
   }
 
   /** The requests expected at the gateways if no answer is stored. */

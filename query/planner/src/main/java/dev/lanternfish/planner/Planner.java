@@ -93,6 +93,24 @@ public final class Planner {
     Rel rel =
         rewrite(
             Rels.compute(plain.rel(), computed), rules(context, estimator, outputs, readInPart));
+    return finish(rel, outputs, target, readInPart, context, estimator);
+  }
+
+  /** Plans a relation that the rules have rewritten. */
+  private PlannedQuery finish(
+      Rel rel,
+      List<Variable> outputs,
+      @Nullable WriteTarget target,
+      boolean readInPart,
+      StatementContext context,
+      Estimator estimator) {
+    ProxySites proxySites =
+        new ProxySites(
+            estimator,
+            (part, column) -> {
+              Rel pruned = PruneUnused.apply(PushDownFilters.apply(part), List.of(column));
+              return finish(pruned, List.of(column), null, false, context, estimator);
+            });
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
         new PhysicalPlanner(estimator, environment.workers(), annotations)
@@ -110,7 +128,11 @@ public final class Planner {
         () ->
             new CallReport(
                 CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context))),
-                UnstoppedSites.notes(rel)));
+                UnstoppedSites.notes(rel)),
+        () -> proxySites.find(rel, plan.limitedSites()),
+        proxies ->
+            finish(
+                ProxySites.assign(rel, proxies), outputs, target, readInPart, context, estimator));
   }
 
   private static Rel rewrite(Rel rel, List<UnaryOperator<Rel>> rules) {

@@ -7,10 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.lanternfish.core.type.Floats;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,12 +158,7 @@ public sealed interface AnswerShape {
   record Vector() implements AnswerShape {
     @Override
     public Object decode(byte[] stored) {
-      FloatBuffer floats = floats(stored);
-      List<Double> values = new ArrayList<>(floats.remaining());
-      while (floats.hasRemaining()) {
-        values.add((double) floats.get());
-      }
-      return values;
+      return new Floats(stored);
     }
 
     /** A vector needs a direction: finite numbers, not all zero. */

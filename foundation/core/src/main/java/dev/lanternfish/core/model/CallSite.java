@@ -1,4 +1,27 @@
 package dev.lanternfish.core.model;
 
-/** One distinct model expression in a statement, numbered from 0. */
-public record CallSite(int id, ModelFunction function, Model model) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One distinct model expression in a statement, numbered from 0.
+ *
+ * @param agreement null if every row must have the model's own answer
+ * @param proxy the key in the store of the learned proxy that keeps that agreement, once it has one
+ */
+public record CallSite(
+    int id,
+    ModelFunction function,
+    Model model,
+    @Nullable Agreement agreement,
+    @Nullable String proxy) {
+  /** In the column for a failure's reason, it marks an answer as the proxy's. */
+  public static final String FROM_PROXY = "proxy";
+
+  public CallSite(int id, ModelFunction function, Model model) {
+    this(id, function, model, null, null);
+  }
+
+  public CallSite withProxy(@Nullable String key) {
+    return new CallSite(id, function, model, agreement, key);
+  }
+}

@@ -1,6 +1,8 @@
 package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.type.Floats;
 import io.airlift.slice.Slice;
 import java.util.List;
 
@@ -8,6 +10,8 @@ import java.util.List;
 final class AnswerRoom {
   private static final int BYTES_PER_TOKEN = 4;
   private static final int OBJECT_BYTES = 48;
+  private static final int GUESSED_TEXT_BYTES = 1 << 10;
+  private static final int NUMBER_BYTES = Float.BYTES;
   private static final int BOXED_ELEMENT_BYTES = 24;
 
   /** After this many answers, their sizes are a better guide than the cap. */
@@ -18,14 +22,9 @@ final class AnswerRoom {
   private long answerBytes;
 
   AnswerRoom(CallSite site) {
-    long functionCap =
-        switch (site.function()) {
-          case CLASSIFY, FILTER, SENTIMENT -> 64;
-          case SUMMARIZE, EXTRACT -> 1 << 10;
-          case COMPLETE, TRANSLATE, AGGREGATE -> 4 << 10;
-          case EMBED -> 1536 * BOXED_ELEMENT_BYTES;
-        };
-    capBytes = Math.max(functionCap, (long) site.model().maxOutputTokens() * BYTES_PER_TOKEN);
+    long guess =
+        site.model().kind() == Model.Kind.EMBEDDING ? 1536 * NUMBER_BYTES : GUESSED_TEXT_BYTES;
+    capBytes = Math.max(guess, (long) site.model().maxOutputTokens() * BYTES_PER_TOKEN);
   }
 
   long bytes() {
@@ -42,6 +41,7 @@ final class AnswerRoom {
     return switch (value) {
       case Slice bytes -> OBJECT_BYTES + bytes.length();
       case String text -> OBJECT_BYTES + text.length();
+      case Floats vector -> OBJECT_BYTES + (long) vector.size() * NUMBER_BYTES;
       case List<?> list -> {
         long bytes = OBJECT_BYTES;
         for (Object element : list) {

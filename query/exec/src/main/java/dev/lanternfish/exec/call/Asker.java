@@ -41,6 +41,7 @@ final class Asker {
         questions.stream().map(question -> question.argumentsOf(wide)).toList();
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
     long growth = 0;
+    boolean[] guessed = new boolean[questions.size()];
     long[] tokens = new long[questions.size()];
     for (int position = 0; position < rows.size(); position++) {
       WaitingRow row = rows.get(position);
@@ -54,13 +55,17 @@ final class Asker {
       row.answers = new Answer[questions.size()];
       long bytes = fixedBytes + row.carried.length;
       int calls = 0;
-      for (List<@Nullable List<Object>> byRow : arguments) {
-        calls += byRow.get(position) == null ? 0 : 1;
+      for (int i = 0; i < questions.size(); i++) {
+        if (arguments.get(i).get(position) instanceof List<Object> values) {
+          row.answers[i] = questions.get(i).guess(values);
+          calls += row.answers[i] == null ? 1 : 0;
+          guessed[i] = row.answers[i] != null;
+        }
       }
       inbox.expect(row, calls);
       for (int i = 0; i < questions.size(); i++) {
         List<Object> values = arguments.get(i).get(position);
-        if (values != null) {
+        if (values != null && !guessed[i]) {
           long textBytes = AnswerRoom.sizeOf(values.getFirst());
           bytes += textBytes;
           tokens[i] += textBytes / BYTES_PER_TOKEN;

@@ -2,7 +2,9 @@ package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.proxy.ProxyCache;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,4 +23,23 @@ public record CallEnvironment(
     long slack,
     Function<ModelCall, Demand> demand,
     Map<ModelCall, FirstInput> firstInputs,
-    CallCounters counters) {}
+    ProxyCache proxies,
+    CallCounters counters) {
+  /** For a task whose plan has no proxy. */
+  public CallEnvironment(
+      Supplier<ModelCaller> callers,
+      int tasks,
+      long slack,
+      Function<ModelCall, Demand> demand,
+      Map<ModelCall, FirstInput> firstInputs,
+      CallCounters counters) {
+    this(
+        callers,
+        tasks,
+        slack,
+        demand,
+        firstInputs,
+        new ProxyCache(_ -> Optional.empty()),
+        counters);
+  }
+}

@@ -62,6 +62,7 @@ final class CallOperator implements Operator {
   private final Reservation memory;
   private final long maxBytes;
   private final Route route;
+  private final CompletableFuture<Void> ready;
   private final Inbox inbox = new Inbox();
   private final Asker asker;
   private final AskWindow window;
@@ -100,7 +101,9 @@ final class CallOperator implements Operator {
     memory = context.memory();
     maxBytes =
         Math.max(MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE));
-    route = new Route(node, context.statement());
+    route = new Route(node, context.statement(), environment.proxies());
+    ready = route.ready();
+    ready.whenComplete((_, _) -> inbox.wake());
     window =
         new AskWindow(
             AskWindow.rowsPerSecond(node.asks()), environment.tasks(), settings.subBatch());
@@ -171,7 +174,7 @@ final class CallOperator implements Operator {
 
   private boolean startRows() {
     Page page = input;
-    if (page == null) {
+    if (page == null || !ready.isDone()) {
       return false;
     }
     int count = admit(page);

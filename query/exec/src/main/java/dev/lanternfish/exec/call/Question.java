@@ -7,7 +7,9 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.Operator;
 import dev.lanternfish.plan.Ask;
+import dev.lanternfish.proxy.ProxyCache;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +29,29 @@ final class Question {
   private final Selector arguments;
   private final List<SqlType> types;
   private final AnswerRoom room;
+  private final @Nullable Guesser guesser;
   private long answered;
 
   /**
    * @param column where its answer goes in the wide row; the reason for a failure is next
    */
-  Question(Ask ask, int column, int columns, StatementContext statement) {
+  Question(Ask ask, int column, int columns, StatementContext statement, ProxyCache proxies) {
     this.site = ask.site();
     this.column = column;
     this.arguments = new Selector(ask.guard(), ask.arguments(), columns, statement);
     this.types = ask.arguments().stream().map(Expr::type).toList();
     this.room = new AnswerRoom(site);
+    this.guesser = site.proxy() instanceof String key ? new Guesser(site, proxies.load(key)) : null;
+  }
+
+  /** Done once rows can be asked about. */
+  CompletableFuture<?> ready() {
+    return guesser == null ? Operator.NOT_BLOCKED : guesser.loaded();
+  }
+
+  /** The learned proxy's answer, if there is one and it is sure. */
+  @Nullable Answer guess(List<Object> values) {
+    return guesser == null ? null : guesser.guess(values);
   }
 
   CallSite site() {
@@ -94,7 +109,8 @@ final class Question {
       }
       answered += answer == null ? 0 : 1;
       values.add(value);
-      reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : null);
+      String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
+      reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : mark);
     }
     wide[column] = Values.block(site.function().resultType(), values);
     wide[column + 1] = Values.block(SqlType.TEXT, reasons);

@@ -5,6 +5,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.proxy.ProxyCache;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ final class Route {
   private final List<Block> nulls;
   private final Map<Key, Stop> stops = new HashMap<>();
 
-  Route(ModelCall node, StatementContext statement) {
+  Route(ModelCall node, StatementContext statement, ProxyCache proxies) {
     this.node = node;
     wideTypes = node.wideTypes();
     inputColumns = node.input().types().size();
@@ -57,7 +59,7 @@ final class Route {
       firstColumns.add(column);
       List<Question> compiled = new ArrayList<>();
       for (Ask ask : step.asks()) {
-        compiled.add(new Question(ask, column, wideTypes.size(), statement));
+        compiled.add(new Question(ask, column, wideTypes.size(), statement, proxies));
         column += 2;
       }
       questions.add(compiled);
@@ -67,6 +69,15 @@ final class Route {
               : new Selector(step.keep(), List.of(), wideTypes.size(), statement));
     }
     firstColumns.add(column);
+  }
+
+  /** Done once rows can start. */
+  CompletableFuture<Void> ready() {
+    return CompletableFuture.allOf(
+        questions.stream()
+            .flatMap(List::stream)
+            .map(Question::ready)
+            .toArray(CompletableFuture[]::new));
   }
 
   StepOrder order() {

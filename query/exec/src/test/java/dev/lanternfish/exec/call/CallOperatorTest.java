@@ -29,6 +29,7 @@ import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.ModelCall.Step;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.proxy.ProxyCache;
 import io.trino.spi.Page;
 import java.net.URI;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -134,7 +136,14 @@ class CallOperatorTest {
     task.start(
         new ModelCall(input, steps, outputs, ordered, limit, Pace.NONE),
         new CallOperators(
-            new CallEnvironment(() -> caller, 1, SLACK, _ -> demand, Map.of(), counters)));
+            new CallEnvironment(
+                () -> caller,
+                1,
+                SLACK,
+                _ -> demand,
+                Map.of(),
+                new ProxyCache(_ -> Optional.empty()),
+                counters)));
   }
 
   private void startSummaries(long rows, boolean ordered) {

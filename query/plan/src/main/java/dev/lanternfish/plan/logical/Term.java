@@ -1,6 +1,7 @@
 package dev.lanternfish.plan.logical;
 
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
@@ -32,7 +33,8 @@ public sealed interface Term
       case Call call -> new Call(call.function(), mapped, call.type());
       case Special special -> new Special(special.form(), mapped, special.type());
       case ModelAnswer call ->
-          new ModelAnswer(call.function(), call.model(), mapped, call.occurrence());
+          new ModelAnswer(
+              call.function(), call.model(), mapped, call.occurrence(), call.agreement());
       case ModelError _ -> new ModelError(mapped.getFirst());
     };
   }
@@ -51,8 +53,14 @@ public sealed interface Term
    *
    * @param occurrence 0 at temperature 0. Above it, a number for each call in the statement's text,
    *     since each is a sample of its own.
+   * @param agreement null unless a learned proxy may answer
    */
-  record ModelAnswer(ModelFunction function, Model model, List<Term> arguments, int occurrence)
+  record ModelAnswer(
+      ModelFunction function,
+      Model model,
+      List<Term> arguments,
+      int occurrence,
+      @Nullable Agreement agreement)
       implements Term {
     @Override
     public SqlType type() {
@@ -60,7 +68,7 @@ public sealed interface Term
     }
   }
 
-  /** {@code ai_error} of a {@link ModelAnswer}. */
+  /** Why a {@link ModelAnswer} failed, or a mark that its proxy answered, or else NULL. */
   record ModelError(Term call) implements Term {
     @Override
     public SqlType type() {

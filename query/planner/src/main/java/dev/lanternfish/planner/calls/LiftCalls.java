@@ -65,7 +65,10 @@ public final class LiftCalls {
             input.answers,
             call ->
                 sites.computeIfAbsent(
-                    call, _ -> new CallSite(sites.size(), call.function(), call.model())));
+                    call,
+                    _ ->
+                        new CallSite(
+                            sites.size(), call.function(), call.model(), call.agreement(), null)));
     if (steady instanceof Rel.Filter filter) {
       CostlyConditions conditions = CostlyConditions.of(filter.condition());
       List<Term> cheap = new ArrayList<>(conditions.cheap());

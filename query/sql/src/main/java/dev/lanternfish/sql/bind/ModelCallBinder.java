@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelCallBinder {
   private static final String MODEL_ARGUMENT = "model";
   private static final String ERROR = "ai_error";
+  private static final String SOURCE = "ai_source";
   private static final String SIMILARITY = "ai_similarity";
   private static final String COUNT_TOKENS = "ai_count_tokens";
   private static final Map<String, ModelFunction> FUNCTIONS =
@@ -49,17 +51,22 @@ final class ModelCallBinder {
   }
 
   static boolean isModelFunction(String name) {
-    return FUNCTIONS.containsKey(name) || Set.of(ERROR, SIMILARITY, COUNT_TOKENS).contains(name);
+    return FUNCTIONS.containsKey(name)
+        || Set.of(ERROR, SOURCE, SIMILARITY, COUNT_TOKENS).contains(name);
   }
 
   Term bind(Call call) {
+    ModelFunction function = FUNCTIONS.get(call.name());
     for (String name : call.named().keySet()) {
-      if (!name.equals(MODEL_ARGUMENT) || call.name().equals(ERROR)) {
+      boolean known =
+          name.equals(MODEL_ARGUMENT)
+              ? !Set.of(ERROR, SOURCE).contains(call.name())
+              : AgreementBinder.takes(function, name);
+      if (!known) {
         throw new SqlException(
             SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
       }
     }
-    ModelFunction function = FUNCTIONS.get(call.name());
     if (function == ModelFunction.AGGREGATE) {
       return aggregate(call);
     }
@@ -67,37 +74,73 @@ final class ModelCallBinder {
     if (function != null) {
       List<Term> arguments =
           arguments(call, scope.bindAll(call.arguments()), function.parameterTypes());
-      return answer(function, model(call, function.modelKind()), arguments);
+      return answer(
+          function,
+          model(call, function.modelKind()),
+          arguments,
+          AgreementBinder.bind(call, function, scope));
     }
     return switch (call.name()) {
       case ERROR -> error(call);
+      case SOURCE -> source(call);
       case SIMILARITY -> similarity(call);
       default -> countTokens(call);
     };
   }
 
   private Term answer(ModelFunction function, Model model, List<Term> arguments) {
-    Term first = new Term.ModelAnswer(function, model, arguments, 0);
+    return answer(function, model, arguments, null);
+  }
+
+  private Term answer(
+      ModelFunction function, Model model, List<Term> arguments, @Nullable Agreement agreement) {
+    Term first = new Term.ModelAnswer(function, model, arguments, 0, agreement);
     if (model.reuseAnswers()) {
       return first;
     }
     scope.findings().noteVolatileCall();
     return new Term.ModelAnswer(
-        function, model, arguments, sharesSample ? 1 : scope.findings().nextSample(first));
+        function,
+        model,
+        arguments,
+        sharesSample ? 1 : scope.findings().nextSample(first),
+        agreement);
   }
 
   private Term error(Call call) {
+    Term value = innerCall(call);
+    if (!(value instanceof Term.ModelAnswer answer)) {
+      return Terms.coalesce(value.arguments().stream().<Term>map(Term.ModelError::new).toList());
+    }
+    Term reason = new Term.ModelError(answer);
+    return answer.agreement() == null
+        ? reason
+        : Terms.choose(List.of(Terms.isNull(answer), reason), Terms.nullOf(SqlType.TEXT));
+  }
+
+  private Term source(Call call) {
+    Term value = innerCall(call);
+    Term source =
+        value instanceof Term.ModelAnswer answer
+            ? Terms.coalesce(
+                List.of(
+                    new Term.ModelError(answer),
+                    Terms.text(answer.model().packRows() > 1 ? "packed" : "model")))
+            : Terms.text("model");
+    return Terms.choose(
+        List.of(Terms.not(Terms.isNull(value)), source), Terms.nullOf(SqlType.TEXT));
+  }
+
+  private Term innerCall(Call call) {
     if (call.arguments().size() == 1
         && call.arguments().getFirst() instanceof Call inner
         && (FUNCTIONS.containsKey(inner.name()) || inner.name().equals(SIMILARITY))) {
-      Term value = new ModelCallBinder(scope, true).bind(inner);
-      return value instanceof Term.ModelAnswer
-          ? new Term.ModelError(value)
-          : Terms.coalesce(value.arguments().stream().<Term>map(Term.ModelError::new).toList());
+      return new ModelCallBinder(scope, true).bind(inner);
     }
     throw new SqlException(
         SqlState.WRONG_OBJECT_TYPE,
-        "the argument of ai_error must be a model call, as in ai_error(ai_summarize(body))");
+        "the argument of %1$s must be a model call, as in %1$s(ai_summarize(body))"
+            .formatted(call.name()));
   }
 
   private Term similarity(Call call) {

@@ -1,0 +1,211 @@
+package dev.lanternfish.proxy;
+
+import static java.util.Comparator.comparingDouble;
+
+import dev.lanternfish.core.model.Agreement;
+import dev.lanternfish.proxy.Thresholds.Trial;
+import dev.lanternfish.proxy.Training.Example;
+import io.airlift.slice.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link Proxy} from a uniform sample of a call's rows. Every row that it asks about would
+ * otherwise be asked about in the main pass, so giving up costs no call.
+ */
+public final class Learner {
+  /** The label of a row whose call failed. */
+  public static final int FAILED = -1;
+
+  /** The weights take 256 kB a label on every worker. */
+  public static final int MOST_LABELS = 128;
+
+  private static final int PILOT_ROWS = 500;
+
+  /** Where all rows fit in memory, each round adds the least sure, a third as many as the first. */
+  private static final int ROUNDS = 5;
+
+  private static final double RETRAIN_AT_GROWTH = 1.25;
+  private static final double LEAST_PROMISED_SHARE = 0.01;
+  private static final double AUDIT_RISK = 0.001;
+
+  /** The real model. */
+  public interface Teacher {
+    /** A label from 0, or {@link #FAILED}, for each text. */
+    int[] ask(List<Slice> texts);
+
+    /** Throws if the statement has ended. Any thread may call it. */
+    void checkNotCancelled();
+  }
+
+  private final Teacher teacher;
+  private final int labels;
+  private final Agreement agreement;
+  private final Features features = new Features();
+
+  public Learner(Teacher teacher, int labels, Agreement agreement) {
+    this.teacher = teacher;
+    this.labels = labels;
+    this.agreement = agreement;
+  }
+
+  /**
+   * Empty if the labels cannot be learned.
+   *
+   * @param sample in random order, and about as many as the size says
+   * @param earlier a proxy for the same question, whose weights are kept if they still serve
+   */
+  public Optional<Proxy> learn(List<Slice> sample, SampleSize size, @Nullable Proxy earlier) {
+    int first = (int) ((long) sample.size() * size.training() / size.drawn());
+    int checks = (int) ((long) sample.size() * size.calibration() / size.drawn());
+    List<Slice> training = sample.subList(0, first);
+    List<Slice> calibration = sample.subList(first, first + checks);
+    if (earlier != null) {
+      // Deciding on rows of their own keeps the calibration rows out of every choice.
+      List<Slice> trial = training.subList(0, Math.min(first, checks));
+      int[] answers = teacher.ask(concat(trial, calibration));
+      BitSet promised = promised(Arrays.copyOf(answers, trial.size()));
+      Proxy tried = calibrate(earlier, trial, answers, 1, promised);
+      if (tried.unsureShare() <= RETRAIN_AT_GROWTH * earlier.firstUnsureShare) {
+        int[] rest = Arrays.copyOfRange(answers, trial.size(), answers.length);
+        return Optional.of(calibrate(earlier, calibration, rest, 1, promised));
+      }
+    }
+    int[] answers = teacher.ask(sample.subList(0, first + checks));
+    List<Example> examples = examples(training, answers);
+    if (!beatsGuessing(examples)) {
+      return Optional.empty();
+    }
+    BitSet promised = promised(Arrays.copyOf(answers, first));
+    Set<Long> trained = new HashSet<>();
+    training.forEach(text -> trained.add(Proxy.hash(text)));
+    LinearModel model = fit(examples);
+    double allRows = 1;
+    if (size.candidates() > 0) {
+      List<Slice> candidates = sample.subList(first, sample.size());
+      for (int round = 0; round < ROUNDS; round++) {
+        List<Slice> unsure = leastSure(model, candidates, trained, first / 3);
+        examples.addAll(examples(unsure, teacher.ask(unsure)));
+        model = fit(examples);
+      }
+      allRows = (double) sample.size() / candidates.size();
+    }
+    long[] hashes = trained.stream().mapToLong(Long::longValue).sorted().toArray();
+    Proxy untested = new Proxy(model, new Thresholds(0, new double[labels]), hashes, hashes, 1, -1);
+    int[] rest = Arrays.copyOfRange(answers, first, answers.length);
+    return Optional.of(calibrate(untested, calibration, rest, allRows, promised));
+  }
+
+  /** How a proxy did on a fresh uniform sample. */
+  public record Audit(int rows, int errors, boolean refuted) {}
+
+  public Audit audit(Proxy proxy, List<Slice> sample) {
+    int[] guesses = sample.stream().mapToInt(proxy.classifier()).toArray();
+    int[] sure = IntStream.range(0, guesses.length).filter(i -> guesses[i] >= 0).toArray();
+    int[] answers = teacher.ask(Arrays.stream(sure).mapToObj(sample::get).toList());
+    int errors =
+        (int) IntStream.range(0, sure.length).filter(i -> answers[i] != guesses[sure[i]]).count();
+    double chance =
+        BinomialDistribution.of(sample.size(), 1 - agreement.allRows())
+            .survivalProbability(errors - 1);
+    return new Audit(sample.size(), errors, chance < AUDIT_RISK);
+  }
+
+  private static List<Slice> concat(List<Slice> first, List<Slice> second) {
+    List<Slice> both = new ArrayList<>(first);
+    both.addAll(second);
+    return both;
+  }
+
+  private LinearModel fit(List<Example> examples) {
+    return Training.fit(examples, labels, teacher::checkNotCancelled);
+  }
+
+  private List<Example> examples(List<Slice> texts, int[] answers) {
+    List<Example> examples = new ArrayList<>();
+    for (int i = 0; i < texts.size(); i++) {
+      if (answers[i] != FAILED) {
+        examples.add(new Example(features.of(texts.get(i)), answers[i]));
+      }
+    }
+    return examples;
+  }
+
+  /** On unseen rows, the surer half must have under half the errors of the commonest label. */
+  private boolean beatsGuessing(List<Example> examples) {
+    int half = Math.min(PILOT_ROWS, examples.size() / 2);
+    LinearModel pilot = fit(examples.subList(0, half));
+    List<Trial> trials =
+        examples.subList(half, 2 * half).stream()
+            .map(example -> new Trial(pilot.scores(example.slots()), example.label(), false))
+            .sorted(comparingDouble(trial -> -LinearModel.margin(trial.scores())))
+            .toList();
+    int[] counts = new int[labels];
+    trials.forEach(trial -> counts[trial.label()]++);
+    int guessingErrors = half - Arrays.stream(counts).max().orElseThrow();
+    return 4 * trials.stream().limit(half / 2).filter(Trial::isWrong).count() < guessingErrors;
+  }
+
+  /** Marks them as trained. */
+  private List<Slice> leastSure(
+      LinearModel model, List<Slice> candidates, Set<Long> trained, int count) {
+    double[] margins =
+        candidates.stream()
+            .mapToDouble(text -> LinearModel.margin(model.scores(features.of(text))))
+            .toArray();
+    List<Slice> chosen = new ArrayList<>();
+    for (int i :
+        IntStream.range(0, margins.length)
+            .boxed()
+            .sorted(comparingDouble(i -> margins[i]))
+            .toList()) {
+      if (chosen.size() < count && trained.add(Proxy.hash(candidates.get(i)))) {
+        chosen.add(candidates.get(i));
+      }
+    }
+    return chosen;
+  }
+
+  /** Of two labels both, and of more, those that may well be on 1% of the rows. */
+  private BitSet promised(int[] answers) {
+    BitSet promised = new BitSet();
+    for (int label = 0; label < labels && agreement.eachLabel() > 0; label++) {
+      int wanted = label;
+      long count = Arrays.stream(answers).filter(answer -> answer == wanted).count();
+      double atMost = count + 2 * Math.sqrt((double) count);
+      promised.set(label, labels == 2 || atMost >= LEAST_PROMISED_SHARE * answers.length);
+    }
+    return promised;
+  }
+
+  /**
+   * @param allRows the call's rows over those that the texts were drawn from. The others are asked
+   *     about, which leaves their share of the errors to these.
+   */
+  private Proxy calibrate(
+      Proxy weights, List<Slice> texts, int[] answers, double allRows, BitSet promised) {
+    long[] hashes = texts.stream().mapToLong(Proxy::hash).toArray();
+    List<Trial> trials = new ArrayList<>();
+    for (int i = 0; i < hashes.length; i++) {
+      boolean asked = Arrays.binarySearch(weights.trained, hashes[i]) >= 0;
+      trials.add(new Trial(weights.model.scores(features.of(texts.get(i))), answers[i], asked));
+    }
+    Thresholds thresholds =
+        Thresholds.calibrate(
+            trials, labels, allRows * (1 - agreement.allRows()), agreement, promised);
+    double unsure =
+        (double) trials.stream().filter(t -> t.asked() || !thresholds.accept(t.scores())).count()
+            / Math.max(1, trials.size());
+    Arrays.sort(hashes);
+    double first = weights.firstUnsureShare < 0 ? unsure : weights.firstUnsureShare;
+    return new Proxy(weights.model, thresholds, weights.trained, hashes, unsure, first);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.lanternfish.proxy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.Question;
+import io.airlift.slice.Slice;
+import io.airlift.slice.XxHash64;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** A calibrated proxy. Its answer depends on the text alone, so equal texts always agree. */
+public final class Proxy {
+  /** The model must be asked. */
+  public static final int UNSURE = -1;
+
+  /** It changes with the features and the stored form, and is part of a stored proxy's name. */
+  public static final int VERSION = 1;
+
+  final LinearModel model;
+  private final Thresholds thresholds;
+
+  /** The sorted hashes of the texts that the weights were fitted to. */
+  final long[] trained;
+
+  /** And of those that set the thresholds. Both kinds have the model's own answers stored. */
+  private final long[] calibrated;
+
+  private final double unsureShare;
+
+  /** The unsure share when the weights were new. */
+  final double firstUnsureShare;
+
+  Proxy(
+      LinearModel model,
+      Thresholds thresholds,
+      long[] trained,
+      long[] calibrated,
+      double unsureShare,
+      double firstUnsureShare) {
+    this.model = model;
+    this.thresholds = thresholds;
+    this.trained = trained;
+    this.calibrated = calibrated;
+    this.unsureShare = unsureShare;
+    this.firstUnsureShare = firstUnsureShare;
+  }
+
+  /** The answers that a question can have, in the order of their numbers. */
+  public static List<?> labels(Question question) {
+    return question.shape() instanceof AnswerShape.Label(List<String> labels)
+        ? labels
+        : List.of(false, true);
+  }
+
+  static long hash(Slice text) {
+    return XxHash64.hash(text);
+  }
+
+  /** Gives a text's label or {@link #UNSURE}. It is for one thread at a time. */
+  public ToIntFunction<Slice> classifier() {
+    Features features = new Features();
+    return text -> {
+      double[] scores = model.scores(features.of(text));
+      return thresholds.accept(scores) && !wasSampled(hash(text))
+          ? LinearModel.winner(scores)
+          : UNSURE;
+    };
+  }
+
+  private boolean wasSampled(long hash) {
+    return Arrays.binarySearch(trained, hash) >= 0 || Arrays.binarySearch(calibrated, hash) >= 0;
+  }
+
+  /** The share of the calibration rows that it left to the model. */
+  public double unsureShare() {
+    return unsureShare;
+  }
+
+  public int retainedBytes() {
+    return model.table.length + Long.BYTES * (trained.length + calibrated.length);
+  }
+
+  /** Gzip, whose checksum guards it. */
+  public byte[] encode() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream out =
+        new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(bytes)))) {
+      out.writeInt(model.labels);
+      out.write(model.table);
+      out.writeDouble(thresholds.margin);
+      for (double lead : thresholds.leads) {
+        out.writeDouble(lead);
+      }
+      write(trained, out);
+      write(calibrated, out);
+      out.writeDouble(unsureShare);
+      out.writeDouble(firstUnsureShare);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void write(long[] hashes, DataOutputStream out) throws IOException {
+    out.writeInt(hashes.length);
+    for (long hash : hashes) {
+      out.writeLong(hash);
+    }
+  }
+
+  public static Proxy decode(byte[] encoded, String file) {
+    try (GZIPInputStream gzip = new GZIPInputStream(new ByteArrayInputStream(encoded))) {
+      DataInputStream in = new DataInputStream(new ByteArrayInputStream(gzip.readAllBytes()));
+      int labels = in.readInt();
+      LinearModel model = new LinearModel(labels, in.readNBytes(Features.SLOTS * (labels + 1)));
+      double margin = in.readDouble();
+      double[] leads = new double[labels];
+      for (int label = 0; label < labels; label++) {
+        leads[label] = in.readDouble();
+      }
+      Thresholds thresholds = new Thresholds(margin, leads);
+      return new Proxy(model, thresholds, read(in), read(in), in.readDouble(), in.readDouble());
+    } catch (IOException e) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, file + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private static long[] read(DataInputStream in) throws IOException {
+    long[] hashes = new long[in.readInt()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = in.readLong();
+    }
+    return hashes;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lanternfish.proxy;
+
+import dev.lanternfish.core.model.Agreement;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
+
+/**
+ * When the proxy may answer. Errors only fall as a threshold rises, so choosing the lowest that
+ * passes an exact binomial test needs no correction for the others that were tried.
+ */
+final class Thresholds {
+  /** The chance that a promise is broken, which all of a call's promises share. */
+  private static final double RISK = 0.05;
+
+  /** The winner must lead the runner-up by more than this, */
+  final double margin;
+
+  /** and each other label by more than that label's own threshold. */
+  final double[] leads;
+
+  /**
+   * A row of a uniform sample that had no part in choosing the weights.
+   *
+   * @param label the model's, or {@link Learner#FAILED}
+   * @param asked whether its text goes to the model whatever the scores, so that it cannot be wrong
+   */
+  record Trial(double[] scores, int label, boolean asked) {
+    boolean isWrong() {
+      return !asked && LinearModel.winner(scores) != label;
+    }
+  }
+
+  Thresholds(double margin, double[] leads) {
+    this.margin = margin;
+    this.leads = leads;
+  }
+
+  /**
+   * @param errorRate what the rows that the trials stand for may have
+   * @param promised the labels that have a promise of their own
+   */
+  static Thresholds calibrate(
+      List<Trial> trials, int labels, double errorRate, Agreement agreement, BitSet promised) {
+    double risk = promised.isEmpty() ? RISK : RISK / 2;
+    double[] leads = new double[labels];
+    Arrays.fill(leads, Double.NEGATIVE_INFINITY);
+    for (int label : promised.stream().toArray()) {
+      List<Trial> own = trials.stream().filter(trial -> trial.label == label).toList();
+      leads[label] =
+          lowest(
+              own.stream().filter(Trial::isWrong).mapToDouble(trial -> lead(trial.scores, label)),
+              allowedErrors(own.size(), 1 - agreement.eachLabel(), risk / promised.cardinality()));
+    }
+    return new Thresholds(
+        lowest(
+            trials.stream().filter(Trial::isWrong).mapToDouble(t -> LinearModel.margin(t.scores)),
+            allowedErrors(trials.size(), errorRate, risk)),
+        leads);
+  }
+
+  /** The most errors in so many trials that still prove the rate, or -1 if none would. */
+  private static int allowedErrors(int trials, double rate, double risk) {
+    BinomialDistribution errors = BinomialDistribution.of(trials, Math.min(1, rate));
+    int count = errors.inverseCumulativeProbability(risk);
+    return errors.cumulativeProbability(count) <= risk ? count : count - 1;
+  }
+
+  /** The lowest threshold that has no more than the allowed errors above it. */
+  private static double lowest(DoubleStream errors, int allowed) {
+    double[] sorted = errors.sorted().toArray();
+    if (allowed < 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return sorted.length > allowed ? sorted[sorted.length - allowed - 1] : Double.NEGATIVE_INFINITY;
+  }
+
+  private static double lead(double[] scores, int label) {
+    return scores[LinearModel.winner(scores)] - scores[label];
+  }
+
+  boolean accept(double[] scores) {
+    int winner = LinearModel.winner(scores);
+    for (int label = 0; label < scores.length; label++) {
+      if (label != winner && scores[winner] - scores[label] <= Math.max(margin, leads[label])) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

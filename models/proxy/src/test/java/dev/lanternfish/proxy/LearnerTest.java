@@ -1,0 +1,173 @@
+package dev.lanternfish.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.model.Agreement;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Made-up texts whose words lean towards their label, so that some are hard to tell. */
+class LearnerTest {
+  private static final int LABELS = 4;
+  private static final Agreement NINETY_EIGHT = new Agreement(0.98, 0);
+
+  private static final class Table implements Learner.Teacher {
+    final List<Slice> rows = new ArrayList<>();
+    final Map<Slice, Integer> labels = new HashMap<>();
+    final Set<Slice> asked = new HashSet<>();
+    final Random random;
+
+    /** A third of the rows repeat, a few of them very often, and label 3 is on 2%. */
+    Table(long seed, int count, double lean, String vocabulary) {
+      random = new Random(seed);
+      while (rows.size() < count) {
+        if (rows.size() > 20 && random.nextInt(3) == 0) {
+          rows.add(rows.get((int) (rows.size() * Math.pow(random.nextDouble(), 4))));
+          continue;
+        }
+        int label = random.nextInt(50) == 0 ? 3 : random.nextInt(3);
+        StringBuilder text = new StringBuilder();
+        for (int word = 0; word < 8; word++) {
+          int topic = random.nextDouble() < lean ? label : random.nextInt(LABELS);
+          int number = topic + LABELS * random.nextInt(25);
+          text.append(vocabulary)
+              .append((char) ('a' + number % 10))
+              .append((char) ('a' + number / 10))
+              .append(' ');
+        }
+        rows.add(Slices.utf8Slice(text.toString()));
+        labels.putIfAbsent(rows.getLast(), label);
+      }
+    }
+
+    @Override
+    public int[] ask(List<Slice> texts) {
+      asked.addAll(texts);
+      return texts.stream().mapToInt(labels::get).toArray();
+    }
+
+    @Override
+    public void checkNotCancelled() {}
+
+    Optional<Proxy> learn(Agreement agreement, boolean mayDrawAll, Proxy earlier) {
+      return learn(agreement, SampleSize.of(rows.size(), 32, 1 << 28, mayDrawAll), earlier);
+    }
+
+    Optional<Proxy> learn(Agreement agreement, SampleSize size, Proxy earlier) {
+      Collections.shuffle(rows, random);
+      return new Learner(this, LABELS, agreement)
+          .learn(rows.subList(0, size.drawn()), size, earlier);
+    }
+
+    /** Runs the main pass, and gives the share of one label's rows, or all, that came out right. */
+    double agreement(Proxy proxy, int onlyLabel) {
+      ToIntFunction<Slice> classifier = proxy.classifier();
+      return rows.stream()
+          .filter(text -> onlyLabel < 0 || labels.get(text) == onlyLabel)
+          .mapToInt(
+              text -> {
+                int guess = classifier.applyAsInt(text);
+                int given = guess == Proxy.UNSURE ? ask(List.of(text))[0] : guess;
+                return given == labels.get(text) ? 1 : 0;
+              })
+          .average()
+          .orElseThrow();
+    }
+  }
+
+  /**
+   * Each seed also has a second night, on which the texts have drifted. The samples are small
+   * beside the table, since their own exact answers would hide a loose threshold.
+   */
+  @Test
+  void thePromiseIsBrokenNoMoreOftenThanItsConfidenceAllows() {
+    Table table = new Table(1, 30_000, 0.55, "w");
+    List<Table> drifted = List.of(new Table(2, 30_000, 0.5, "w"), new Table(3, 30_000, 0.5, "x"));
+    SampleSize size = new SampleSize(1000, 1000, 0, 0);
+    int broken = 0;
+    int brokenAfterDrift = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      Proxy proxy = table.learn(NINETY_EIGHT, size, null).orElseThrow();
+      broken += table.agreement(proxy, -1) < 0.98 ? 1 : 0;
+      Table next = drifted.get(seed % 2);
+      Proxy again = next.learn(NINETY_EIGHT, size, proxy).orElseThrow();
+      brokenAfterDrift += next.agreement(again, -1) < 0.98 ? 1 : 0;
+    }
+
+    assertThat(broken).isLessThanOrEqualTo(16);
+    assertThat(brokenAfterDrift).isLessThanOrEqualTo(16);
+  }
+
+  @Test
+  void aTableThatFitsInMemoryIsLearnedFromItsLeastSureRows() {
+    Table table = new Table(1, 20_000, 0.55, "w");
+    Proxy proxy = table.learn(NINETY_EIGHT, true, null).orElseThrow();
+
+    assertThat(table.agreement(proxy, -1)).isGreaterThanOrEqualTo(0.98);
+    assertThat(table.asked).hasSizeLessThan(table.labels.size() / 2);
+  }
+
+  @Test
+  void aRareLabelTakesTheErrorsUnlessItHasAPromiseOfItsOwn() {
+    Table table = new Table(1, 200_000, 0.55, "w");
+    Proxy careless = table.learn(new Agreement(0.95, 0), false, null).orElseThrow();
+    Proxy careful = table.learn(new Agreement(0.95, 0.9), false, null).orElseThrow();
+
+    assertThat(table.agreement(careless, 3)).isLessThan(0.85);
+    assertThat(table.agreement(careful, 3)).isGreaterThanOrEqualTo(0.9);
+  }
+
+  @Test
+  void labelsThatHaveNothingToDoWithTheTextGetNoProxy() {
+    for (int seed = 0; seed < 20; seed++) {
+      assertThat(new Table(seed, 10_000, 0, "w").learn(NINETY_EIGHT, true, null)).isEmpty();
+    }
+  }
+
+  @Test
+  void theWeightsAreKeptWhileTheyServeAndReplacedOnceTheyDoNot() {
+    Proxy first = new Table(1, 100_000, 0.55, "w").learn(NINETY_EIGHT, false, null).orElseThrow();
+
+    Table alike = new Table(2, 100_000, 0.55, "w");
+    assertThat(alike.learn(NINETY_EIGHT, false, first).orElseThrow().model).isSameAs(first.model);
+    Table other = new Table(3, 100_000, 0.55, "zq");
+    other.labels.replaceAll((_, label) -> (label + 1) % LABELS);
+    assertThat(other.learn(NINETY_EIGHT, false, first).orElseThrow().unsureShare()).isLessThan(0.6);
+  }
+
+  @Test
+  void theAuditRefutesAProxyOnceTheModelHasChanged() {
+    Table table = new Table(1, 100_000, 0.55, "w");
+    Proxy proxy = table.learn(NINETY_EIGHT, false, null).orElseThrow();
+    Learner learner = new Learner(table, LABELS, NINETY_EIGHT);
+    List<Slice> sample = table.rows.subList(80_000, 100_000);
+
+    assertThat(learner.audit(proxy, sample).refuted()).isFalse();
+    table.labels.replaceAll((_, label) -> table.random.nextInt(25) == 0 ? 3 : label);
+    assertThat(learner.audit(proxy, sample).refuted()).isTrue();
+  }
+
+  @Test
+  void aStoredProxyAnswersTheSameAndADamagedOneIsNamed() {
+    Table table = new Table(1, 10_000, 0.55, "w");
+    Proxy proxy = table.learn(new Agreement(0.98, 0.9), true, null).orElseThrow();
+    byte[] stored = proxy.encode();
+
+    assertThat(table.rows.stream().mapToInt(Proxy.decode(stored, "f").classifier()).toArray())
+        .isEqualTo(table.rows.stream().mapToInt(proxy.classifier()).toArray());
+    stored[stored.length / 2] ^= 1;
+    assertThatThrownBy(() -> Proxy.decode(stored, "f")).hasMessageStartingWith("f is damaged");
+  }
+}

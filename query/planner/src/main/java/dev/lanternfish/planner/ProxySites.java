@@ -1,0 +1,161 @@
+package dev.lanternfish.planner;
+
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the calls that a learned proxy may answer. Its promise is about the rows that reach the
+ * call, so this looks at the final plan, where every filter and join has taken its place.
+ *
+ * <pre>
+ * Calls(classify(body) if status &lt;&gt; 'open')     a sample:  Filter(status &lt;&gt; 'open' AND random() &lt; p)
+ *   Join(tickets, customers)                                 Join(tickets, customers)
+ * </pre>
+ */
+final class ProxySites {
+  private final Estimator estimator;
+  private final BiFunction<Rel, Variable, PlannedQuery> planner;
+
+  /**
+   * @param planner plans one column of a relation that the rules have already rewritten
+   */
+  ProxySites(Estimator estimator, BiFunction<Rel, Variable, PlannedQuery> planner) {
+    this.estimator = estimator;
+    this.planner = planner;
+  }
+
+  List<ProxySite> find(Rel rel, Set<Integer> limited) {
+    Map<Integer, ProxySite> found = new LinkedHashMap<>();
+    for (Rel node : Rels.nodes(rel)) {
+      if (!(node instanceof Rel.Calls calls)) {
+        continue;
+      }
+      for (Rel.CallStep step : calls.steps()) {
+        for (Rel.CallValue call : step.calls()) {
+          CallSite site = call.site();
+          if (site.agreement() == null) {
+            continue;
+          }
+          String obstacle =
+              found.containsKey(site.id())
+                  ? "the call is made for more than one set of rows"
+                  : obstacle(calls, step, call, limited.contains(site.id()));
+          found.put(
+              site.id(),
+              obstacle == null
+                  ? eligible(calls.input(), call)
+                  : new ProxySite.Ineligible(site, obstacle));
+        }
+      }
+    }
+    return List.copyOf(found.values());
+  }
+
+  /** The same plan, with a stored proxy's key for each site that is given one. */
+  static Rel assign(Rel rel, Map<Integer, String> proxies) {
+    return Rels.rewrite(
+        rel,
+        node ->
+            node instanceof Rel.Calls calls
+                ? new Rel.Calls(
+                    calls.input(),
+                    calls.steps().stream().map(step -> assign(step, proxies)).toList(),
+                    calls.limit(),
+                    calls.pace())
+                : node);
+  }
+
+  private static Rel.CallStep assign(Rel.CallStep step, Map<Integer, String> proxies) {
+    List<Rel.CallValue> calls = new ArrayList<>();
+    for (Rel.CallValue call : step.calls()) {
+      CallSite site = call.site().withProxy(proxies.get(call.site().id()));
+      calls.add(
+          new Rel.CallValue(site, call.guard(), call.arguments(), call.answer(), call.error()));
+    }
+    return new Rel.CallStep(calls, step.keep());
+  }
+
+  private static @Nullable String obstacle(
+      Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean limited) {
+    List<Term> inputs = List.of(call.guard(), call.arguments().getFirst());
+    List<Rel> below = Rels.nodes(calls.input());
+    if (!call.site().model().reuseAnswers()) {
+      return "the model gives each row its own sample";
+    }
+    if (!call.arguments().stream().skip(1).allMatch(ProxySites::isConstant)) {
+      return "its labels or question are not constants";
+    }
+    if (limited || calls.isStopped()) {
+      return "a LIMIT or a cursor may stop it early";
+    }
+    if (below.stream().anyMatch(Rel.Calls.class::isInstance)
+        || calls.steps().stream().anyMatch(other -> !other.equals(step) && other.keep() != null)
+        || inputs.stream().anyMatch(term -> Terms.uses(term, Rels.defined(calls)))) {
+      return "another model call decides its rows";
+    }
+    if (inputs.stream().anyMatch(Terms::isVolatile)
+        || Rels.anyTerm(calls.input(), Terms::isVolatile)
+        || below.stream()
+            .anyMatch(
+                node ->
+                    node instanceof Rel.Limit
+                        || (node instanceof Rel.Scan scan
+                            && scan.source() instanceof ScanSource.Coordinator))) {
+      return "its rows may differ from one reading to the next";
+    }
+    return null;
+  }
+
+  private static boolean isConstant(Term term) {
+    return term instanceof Term.Literal literal && literal.value() != null;
+  }
+
+  private ProxySite eligible(Rel input, Rel.CallValue call) {
+    Rel reaching = Rels.filter(input, Logic.conjuncts(call.guard()));
+    Variable count = new Variable("rows", SqlType.BIGINT);
+    Rel counted =
+        new Rel.Aggregate(
+            reaching,
+            List.of(),
+            List.of(new Rel.AggregateValue(count, "count", List.of(), false, null, List.of())));
+    return new ProxySite.Eligible(
+        call.site(),
+        call.arguments().stream().skip(1).map(Term.Literal.class::cast).toList(),
+        Rels.nodes(input).stream()
+            .filter(Rel.Scan.class::isInstance)
+            .map(scan -> ((Rel.Scan) scan).source().name())
+            .sorted()
+            .toList(),
+        planner.apply(counted, count),
+        share -> sample(reaching, call.arguments().getFirst(), share),
+        estimator.of(input).of(call.arguments().getFirst()).bytes());
+  }
+
+  private PlannedQuery sample(Rel reaching, Term text, double share) {
+    Term drawn =
+        Logic.compare(
+            new Term.Call("random", List.of(), SqlType.DOUBLE),
+            "<",
+            new Term.Literal(SqlType.DOUBLE, share));
+    Assignment value = Assignment.of("text", text);
+    Rel texts = new Rel.Compute(new Rel.Filter(reaching, drawn), List.of(value));
+    return planner.apply(
+        new Rel.Filter(texts, Logic.not(Logic.isNull(value.variable()))), value.variable());
+  }
+}
