@@ -4,11 +4,13 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How far a statement has got. Calls count every attempt; the rest only those that still count.
  *
  * @param queued whether it is waiting for memory
+ * @param waitingFor why it is not advancing, if that is known
  * @param progress from 0 to 1, by the rows scanned less those that still wait for answers
  * @param rowsDone rows written, or else rows that have reached the coordinator
  * @param bufferedBytes the memory that its tasks hold, on all nodes
@@ -17,6 +19,7 @@ import java.util.Map;
  */
 public record ExecutionStats(
     boolean queued,
+    Optional<String> waitingFor,
     double progress,
     long rowsDone,
     long bufferedBytes,

@@ -58,6 +58,9 @@ public final class Planner {
     int workers();
   }
 
+  /** A job finds its finished pieces only if its plan is the same, whichever workers are up. */
+  private static final int JOB_WORKERS = 8;
+
   private final Environment environment;
 
   public Planner(Environment environment) {
@@ -113,7 +116,11 @@ public final class Planner {
             });
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
-        new PhysicalPlanner(estimator, environment.workers(), annotations)
+        new PhysicalPlanner(
+                estimator,
+                context.job() ? JOB_WORKERS : environment.workers(),
+                context.job(),
+                annotations)
             .plan(rel, outputs, target, readInPart);
     List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
     DistributedPlan plan =

@@ -144,6 +144,11 @@ final class Quillfield implements CatalogView, Planner.Environment {
   }
 
   @Override
+  public double largestSplitShare(Scan scan) {
+    return 0;
+  }
+
+  @Override
   public int workers() {
     return 80;
   }

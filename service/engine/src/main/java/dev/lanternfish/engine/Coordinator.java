@@ -32,12 +32,14 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.RestCatalog;
 import dev.lanternfish.tables.RowSample;
+import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
 import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -98,6 +100,13 @@ public final class Coordinator implements Backend, AutoCloseable {
     @Override
     public double sample(Scan scan, Consumer<SourcePage> rows) {
       return RowSample.read(storage, scan, rows);
+    }
+
+    @Override
+    public double largestSplitShare(Scan scan) {
+      LongSummaryStatistics rows =
+          storage.splits(scan).stream().mapToLong(Split::rows).summaryStatistics();
+      return rows.getSum() == 0 ? 0 : (double) rows.getMax() / rows.getSum();
     }
 
     @Override
@@ -210,6 +219,7 @@ public final class Coordinator implements Backend, AutoCloseable {
       Edit forget = Coordinator::forgetDroppedRelations;
       services.catalog().commit(forget::changeOf);
       services.usage().expire();
+      jobs.deleteUnusedFiles();
     }
     // On every coordinator, since it also renews the pin on what its own statements read.
     services.tables().collectGarbage();

@@ -120,7 +120,7 @@ public final class Storage implements Scanner, AutoCloseable {
     return store.silence();
   }
 
-  ObjectStore store() {
+  public ObjectStore store() {
     return store;
   }
 

@@ -19,7 +19,15 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
     /** The store refused the node. It may serve another. */
     STORE_REFUSED,
     /** The node got no answer from the store, and any statement's tasks there would wait too. */
-    STORE_SILENT
+    STORE_SILENT,
+    STORE_FULL,
+    /** The node's own disk is full or broken. */
+    DISK;
+
+    /** Whether it is trouble with the store that is no fault of the work, so a job waits for it. */
+    public boolean passes() {
+      return this == STORE_SILENT || this == STORE_FULL;
+    }
   }
 
   /** Sorts what was thrown on a node, or while talking to it. */
@@ -29,11 +37,23 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
       return new Failure(
           Cause.NODE_LOST, lost.peer(), error.state(), String.valueOf(error.getMessage()));
     }
-    Cause cause = Cause.STATEMENT;
-    if (error instanceof StoreException store && store.state() == SqlState.IO_ERROR) {
-      cause = store.isUnclear() ? Cause.STORE_SILENT : Cause.STORE_REFUSED;
+    return new Failure(causeOf(error), node, error.state(), String.valueOf(error.getMessage()));
+  }
+
+  /** Whether the store, or a commit's unknown outcome, may be all that is wrong. */
+  public static boolean passes(SqlException error) {
+    return causeOf(error).passes() || error.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
+  }
+
+  private static Cause causeOf(SqlException error) {
+    if (!(error instanceof StoreException store)) {
+      return error.state() == SqlState.DISK_FULL ? Cause.DISK : Cause.STATEMENT;
     }
-    return new Failure(cause, node, error.state(), String.valueOf(error.getMessage()));
+    return switch (store.state()) {
+      case IO_ERROR -> store.isUnclear() ? Cause.STORE_SILENT : Cause.STORE_REFUSED;
+      case DISK_FULL -> Cause.STORE_FULL;
+      default -> Cause.STATEMENT;
+    };
   }
 
   public boolean retryable() {
@@ -42,5 +62,17 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
 
   public SqlException toException() {
     return new SqlException(state, message);
+  }
+
+  /** The error once the work has been lost too often. */
+  public SqlException toFinalException() {
+    return cause == Cause.NODE_LOST ? toRetryableException() : toException();
+  }
+
+  public SqlException toRetryableException() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "%s; the statement could not go on and has changed nothing, so it can be run again"
+            .formatted(message));
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.protocol;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.tables.Split;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +23,22 @@ public record Report(
 
   /**
    * @param processedRows rows scanned, less the share that still waits for answers
-   * @param pages the encoded output of a finished task that had no target
+   * @param waitingRows those that a piece has read ahead and has no answers for yet
+   * @param exhausted whether a piece has passed on to its calls all that it read ahead
+   * @param waitsForQuota whether more tasks would only lengthen the queue for the gateway
+   * @param pages the encoded output of a finished piece, unless it is in {@code files}
    */
   public record Task(
       int fragment,
       List<Long> rowsByNode,
       long processedRows,
+      long waitingRows,
       long writtenRows,
       Map<Answer.Reason, Long> failedRows,
-      List<byte[]> pages) {}
+      boolean exhausted,
+      boolean waitsForQuota,
+      List<byte[]> pages,
+      List<Split> files) {}
 
   public static Report failed(Failure failure) {
     return new Report(true, failure, 0, Duration.ZERO, List.of());

@@ -27,7 +27,15 @@ public final class TaskMethods {
   public static final Method<SplitRequest, NextSplit> NEXT_SPLIT =
       new Method<>("tasks.nextSplit", SplitRequest.class, NextSplit.class);
 
-  public record SplitRequest(long assignment, int fragment) {}
+  /**
+   * @param readRows how many rows a piece has read ahead for its calls, in {@code readBytes}
+   */
+  public record SplitRequest(long assignment, int fragment, long readRows, long readBytes) {
+    /** A piece gets no more splits once it has this much, which bounds what a failure costs. */
+    public static final long PIECE_ROWS = 100_000;
+
+    public static final long PIECE_BYTES = 256 << 20;
+  }
 
   /**
    * @param split null if this task is to read no more

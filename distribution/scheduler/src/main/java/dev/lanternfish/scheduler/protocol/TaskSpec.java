@@ -3,15 +3,22 @@ package dev.lanternfish.scheduler.protocol;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task: a fragment, and where its rows come from and go.
  *
  * @param inputs one for each RemoteSource, in the order of the fragment's descendants
  * @param targets the reading tasks, in the order that a hash picks them. With none, the rows go to
- *     the client if this is the root, and else come back in the task's last report.
+ *     the client.
+ * @param piece if there is one, it stands for the inputs and targets
  */
-public record TaskSpec(Fragment fragment, Size size, List<Input> inputs, List<Target> targets) {
+public record TaskSpec(
+    Fragment fragment,
+    Size size,
+    List<Input> inputs,
+    List<Target> targets,
+    @Nullable PieceSpec piece) {
   /**
    * @param tasks how many are expected to run this fragment
    * @param drivers the most that a pipeline can use; a node short of cores or memory uses fewer

@@ -5,15 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.exec.memory.TaskMemory;
-import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.Split;
-import io.airlift.slice.Slices;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One run of a plan. It has ids, exchanges and a result of its own, so no row of another attempt
@@ -32,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * whole.
  */
 final class Attempt {
-  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
   private static final long RESULT_BYTES = 256 << 10;
 
   private static final long TICK_MILLIS = 200;
@@ -108,7 +104,7 @@ final class Attempt {
             node ->
                 new Placement(
                     statement,
-                    this,
+                    this::nextSplit,
                     node,
                     stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
         .sorted(Comparator.comparing(placement -> !placement.isLocal()))
@@ -127,10 +123,7 @@ final class Attempt {
 
   private void addElastic(Stage stage, Collection<Placement> first) {
     Stage.Slot slot = stage.slots.getFirst();
-    RemoteOutlet outlet = null;
-    if (stage.kind != Stage.Kind.PIECES) {
-      outlet = statement.scheduler.host.outlet(slot.targets().getFirst().outlet());
-    }
+    RemoteOutlet outlet = statement.scheduler.host.outlet(slot.targets().getFirst().outlet());
     Placement placement =
         first.stream().filter(each -> each.node.equals(slot.node())).findAny().orElseThrow();
     elastic.put(stage.fragment.id(), new ElasticStage(statement, stage, placement, outlet));
@@ -143,7 +136,8 @@ final class Attempt {
     placement.start();
   }
 
-  synchronized @Nullable Split nextSplit(Placement placement, int fragment) {
+  private synchronized @Nullable Split nextSplit(Placement placement, SplitRequest request) {
+    int fragment = request.fragment();
     if (stopped) {
       throw new PeerLostException(placement.node, "its tasks were given up");
     }
@@ -178,11 +172,7 @@ final class Attempt {
     }
     for (ElasticStage stage : elastic.values()) {
       stage.vacancies().forEach(node -> addTask(stage, node));
-      if (stage.seal() && stage.stage.kind == Stage.Kind.PIECES) {
-        stopped = true;
-        result.finishWriter();
-      }
-
+      stage.seal();
       if (stage.hasGivenUp()) {
         fail(Failure.of(Statement.noWorker(), statement.node.rpc().self()));
       }
@@ -190,7 +180,8 @@ final class Attempt {
   }
 
   private void addTask(ElasticStage stage, Peer node) {
-    Placement placement = new Placement(statement, this, node, List.of(stage.anotherTask()));
+    Placement placement =
+        new Placement(statement, this::nextSplit, node, List.of(stage.anotherTask()));
     stage.adding(placement);
     prepare(placement, this::blameOrFail)
         .thenAcceptAsync(
@@ -225,13 +216,10 @@ final class Attempt {
     Failure cause = report.failure();
     if (cause == null) {
       elastic.values().forEach(stage -> stage.finished(placement));
-      report.tasks().stream()
-          .flatMap(task -> task.pages().stream())
-          .forEach(page -> result.add(PageCodec.decode(Slices.wrappedBuffer(page))));
       if (placement.isLocal()) {
         stop();
       }
-    } else if (!cause.retryable() || !(isSpare(placement) || retryPiece(placement, cause))) {
+    } else if (!cause.retryable() || !isSpare(placement)) {
       fail(cause);
     }
     adjust();
@@ -241,27 +229,12 @@ final class Attempt {
   private boolean isSpare(Placement placement) {
     Peer self = statement.node.rpc().self();
     return !placement.isLocal()
-        && !writesInPieces()
         && stages.stream()
             .flatMap(stage -> stage.slots.stream())
             .filter(slot -> !slot.node().equals(self))
             .flatMap(slot -> slot.targets().stream())
             .filter(target -> target.peer().equals(self))
             .allMatch(target -> statement.scheduler.host.needsNoMore(target.outlet()));
-  }
-
-  private boolean retryPiece(Placement placement, Failure cause) {
-    if (!writesInPieces()) {
-      return false;
-    }
-    LOG.warn(
-        "query {}: redoing a piece of {}: {}",
-        statement.context.id(),
-        placement.node,
-        cause.message());
-    statement.workers.blame(cause);
-    placements.remove(placement);
-    return elastic.values().iterator().next().retry(placement);
   }
 
   private synchronized void fail(Failure cause) {
@@ -296,11 +269,6 @@ final class Attempt {
 
   boolean wasStarted() {
     return started;
-  }
-
-  /** Whether it redoes lost work itself, and so fails only when that has not helped. */
-  boolean writesInPieces() {
-    return started && stages.getFirst().kind == Stage.Kind.PIECES;
   }
 
   long resultBytes() {

@@ -2,11 +2,9 @@ package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
-import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,17 +17,10 @@ import org.jspecify.annotations.Nullable;
  * die. The attempt's lock guards it.
  */
 final class ElasticStage {
-  /**
-   * A piece ends once it is this old and this large, which bounds what a lost worker takes with it.
-   */
-  private static final Duration PIECE_AGE = Duration.ofSeconds(60);
-
-  private static final long PIECE_ROWS = 500_000;
   private static final Duration AFTER_REFUSAL = Duration.ofMillis(250);
 
   private static final class Reader {
-    final long startNanos = System.nanoTime();
-    final List<Split> splits = new ArrayList<>();
+    int splits;
 
     /** Whether it may be given more splits. One that may not still waits for its stragglers. */
     boolean fed = true;
@@ -41,22 +32,24 @@ final class ElasticStage {
   final Stage stage;
 
   private final Statement statement;
-  private final @Nullable RemoteOutlet outlet;
+  private final RemoteOutlet outlet;
+  private final Breadth breadth;
   private final Map<Placement, Reader> readers = new HashMap<>();
   private final Map<Peer, Long> refusedNanos = new HashMap<>();
-  private final Map<Split, Integer> losses = new HashMap<>();
+
   private int allowedTasks;
   private int splitsReadInVain;
   private long lastServedNanos = System.nanoTime();
   private boolean sealed;
 
   /**
-   * @param outlet where its rows go, or null if it writes in pieces
+   * @param outlet where its rows go
    */
-  ElasticStage(Statement statement, Stage stage, Placement first, @Nullable RemoteOutlet outlet) {
+  ElasticStage(Statement statement, Stage stage, Placement first, RemoteOutlet outlet) {
     this.statement = statement;
     this.stage = stage;
     this.outlet = outlet;
+    breadth = new Breadth(stage.fragment);
     Reader reader = new Reader();
     reader.scout = stage.kind == Stage.Kind.SPARING;
     readers.put(first, reader);
@@ -68,25 +61,15 @@ final class ElasticStage {
     if (reader == null) {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
-    reader.fed &=
-        !stage.splits.isEmpty()
-            && !statement.workers.isDraining(placement.node)
-            && !isRipe(placement, reader);
+    reader.fed &= !stage.splits.isEmpty() && !statement.workers.isDraining(placement.node);
     if (!reader.fed) {
       return null;
     }
-    if (reader.scout && !reader.splits.isEmpty()) {
+    if (reader.scout && reader.splits > 0) {
       onSplitRead();
     }
-    reader.splits.add(stage.splits.remove());
-    return reader.splits.getLast();
-  }
-
-  private boolean isRipe(Placement placement, Reader reader) {
-    return stage.kind == Stage.Kind.PIECES
-        && System.nanoTime() - reader.startNanos > PIECE_AGE.toNanos()
-        && placement.report().tasks().stream().mapToLong(Report.Task::writtenRows).sum()
-            >= PIECE_ROWS;
+    reader.splits++;
+    return stage.splits.remove();
   }
 
   /**
@@ -94,7 +77,7 @@ final class ElasticStage {
    * no reason: where the store is slow because it is busy, more readers make it slower.
    */
   private void onSplitRead() {
-    if (stage.kind == Stage.Kind.SPARING && outlet != null && outlet.isAwaited()) {
+    if (stage.kind == Stage.Kind.SPARING && outlet.isAwaited()) {
       allowedTasks = Math.min(allowedTasks + splitsReadInVain++, Short.MAX_VALUE);
     }
   }
@@ -106,7 +89,7 @@ final class ElasticStage {
 
   /** The workers that should each get one more task now. */
   List<Peer> vacancies() {
-    if (outlet != null && outlet.isClosed()) {
+    if (outlet.isClosed()) {
       stage.splits.clear();
     }
     Set<Peer> busy = new HashSet<>();
@@ -116,13 +99,19 @@ final class ElasticStage {
       Reader reader = entry.getValue();
       if (reader.fed) {
         fed++;
-        starting += reader.splits.isEmpty() ? 1 : 0;
+        starting += reader.splits == 0 ? 1 : 0;
         if (!reader.scout || isScouting()) {
           busy.add(entry.getKey().node);
         }
       }
     }
-    int wanted = Math.min(allowedTasks - fed, stage.splits.size() - starting);
+    breadth.observe(
+        readers.keySet().stream()
+            .flatMap(placement -> placement.report().tasks().stream())
+            .filter(task -> task.fragment() == stage.fragment.id())
+            .toList());
+    int wanted =
+        Math.min(Math.min(allowedTasks, breadth.tasks()) - fed, stage.splits.size() - starting);
     if (wanted <= 0) {
       return List.of();
     }
@@ -142,42 +131,27 @@ final class ElasticStage {
     Reader reader = new Reader();
     reader.scout = isScouting();
     readers.put(placement, reader);
-    if (outlet != null) {
-      outlet.addSender();
-    }
+    outlet.addSender();
   }
 
   /** For an added task that never started. */
   void refused(Placement placement) {
     readers.remove(placement);
     refusedNanos.put(placement.node, System.nanoTime());
-    if (outlet != null) {
-      outlet.removeSender();
-    }
+    outlet.removeSender();
   }
 
   void finished(Placement placement) {
     Reader reader = readers.remove(placement);
     // It stopped before its splits ran out, so it met its LIMIT or its reader has gone.
-    if (reader != null && reader.fed && outlet != null) {
+    if (reader != null && reader.fed) {
       stage.splits.clear();
     }
   }
 
-  /** Puts a lost piece's splits first in line, unless one has been lost too often. */
-  boolean retry(Placement placement) {
-    Reader reader = readers.remove(placement);
-    boolean allowed = true;
-    for (Split split : reader == null ? List.<Split>of() : reader.splits) {
-      stage.splits.addFirst(split);
-      allowed &= losses.merge(split, 1, Integer::sum) <= statement.maxLosses();
-    }
-    return allowed;
-  }
-
   /** Whether it has had splits left and no worker for as long as a statement waits for one. */
   boolean hasGivenUp() {
-    if (!readers.isEmpty() || stage.splits.isEmpty() || statement.workers.anyActive()) {
+    if (!readers.isEmpty() || stage.splits.isEmpty() || statement.workers.active() > 0) {
       lastServedNanos = System.nanoTime();
     }
     return !statement.waitsForWorkers(lastServedNanos);
@@ -185,11 +159,9 @@ final class ElasticStage {
 
   /** Whether it will never add another task. The first time, its reader is told so. */
   boolean seal() {
-    if (!sealed && stage.splits.isEmpty() && (outlet != null || readers.isEmpty())) {
+    if (!sealed && stage.splits.isEmpty()) {
       sealed = true;
-      if (outlet != null) {
-        outlet.removeSender();
-      }
+      outlet.removeSender();
     }
     return sealed;
   }

@@ -22,6 +22,9 @@ final class Layout {
   private static final int MAX_DRIVERS = 16;
   private static final long ROWS_PER_DRIVER = 50_000;
 
+  /** Bounds the plain work of one task, where few of its rows reach its calls. */
+  private static final long ROWS_PER_CALLING_TASK = 2_000_000;
+
   /** For work whose size is unknown, or which a few splits may multiply. */
   private static final int MODEST_PARALLELISM = 4;
 
@@ -54,26 +57,16 @@ final class Layout {
     planRows = splits.stream().mapToLong(Split::rows).sum();
   }
 
-  /** A stage for each fragment, by id. A plan that is written in pieces has none for its root. */
+  /** A stage for each fragment, by id. */
   static List<Stage> of(Statement statement, List<Peer> workers) {
     Layout layout = new Layout(statement, workers);
     List<Fragment> fragments = statement.plan.fragments();
-    if (layout.writesInPieces()) {
-      return List.of(layout.stage(fragments.getFirst(), Stage.Kind.PIECES));
-    }
     List<Stage> stages =
         fragments.stream().map(each -> layout.stage(each, layout.kind(each))).toList();
     for (Stage reader : stages) {
       reader.fragment.remoteSources().forEach(source -> layout.connect(source, reader, stages));
     }
     return stages;
-  }
-
-  private boolean writesInPieces() {
-    return fragments.size() == 2
-        && fragments.getLast().root() instanceof RemoteSource
-        && fragments.getFirst().root() instanceof TableWrite
-        && kind(fragments.getFirst()) != Stage.Kind.FIXED;
   }
 
   private Stage.Kind kind(Fragment fragment) {
@@ -103,30 +96,39 @@ final class Layout {
 
   private Stage stage(Fragment fragment, Stage.Kind kind) {
     List<Split> splits = statement.splits(fragment);
-    long readerBytes = splits.stream().mapToLong(Split::memoryBytes).max().orElse(0);
     if (fragment.placement() == Fragment.Placement.COORDINATOR) {
       List<Peer> self = List.of(statement.node.rpc().self());
-      return new Stage(fragment, kind, new TaskSpec.Size(1, 1, 1, readerBytes), self, splits);
+      return new Stage(fragment, kind, size(fragment, 1, 0, 1, splits), self, splits);
     }
     int tasks =
         fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
-    int drivers =
-        planSplits == 0
-            ? MODEST_PARALLELISM
-            : Math.clamp(planRows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS);
-    int scanDrivers =
-        Math.clamp(
-            Math.ceilDiv(splits.size(), tasks),
-            1,
-            fragment.has(ModelCall.class) ? MAX_SCAN_DRIVERS_BEFORE_CALLS : MAX_DRIVERS);
+    long rows = planSplits == 0 ? MODEST_PARALLELISM * ROWS_PER_DRIVER * tasks : planRows;
     List<Peer> nodes = new ArrayList<>(workers);
     Collections.rotate(nodes, fragment.id());
     return new Stage(
         fragment,
         kind,
-        new TaskSpec.Size(tasks, drivers, scanDrivers, readerBytes),
+        size(fragment, tasks, rows, splits.size(), splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
         splits);
+  }
+
+  /**
+   * For each of so many tasks.
+   *
+   * @param rows what they read together, in so many {@code units}
+   * @param splits those of the fragment's scan
+   */
+  static TaskSpec.Size size(
+      Fragment fragment, int tasks, long rows, int units, List<Split> splits) {
+    return new TaskSpec.Size(
+        tasks,
+        Math.clamp(rows / tasks / ROWS_PER_DRIVER, 1, MAX_DRIVERS),
+        Math.clamp(
+            Math.ceilDiv(units, tasks),
+            1,
+            fragment.has(ModelCall.class) ? MAX_SCAN_DRIVERS_BEFORE_CALLS : MAX_DRIVERS),
+        splits.stream().mapToLong(Split::memoryBytes).max().orElse(0));
   }
 
   private int tasks(Fragment fragment, int splits) {
@@ -134,8 +136,12 @@ final class Layout {
         fragment.remoteSources().stream()
             .flatMap(source -> source.fragments().stream())
             .anyMatch(id -> fragments.get(id).output().kind() != Partitioning.Kind.BROADCAST);
+    // A task that calls models can be many times slower than its scan, so the quota sets their
+    // number.
+    long busy = Math.max(new Breadth(fragment).tasks(), planRows / ROWS_PER_CALLING_TASK);
+    int least = fragment.has(ModelCall.class) ? (int) busy : MODEST_PARALLELISM;
     return Math.clamp(
-        sharesOutInput ? Math.max(MODEST_PARALLELISM, planSplits) : splits, 1, workers.size());
+        Math.min(busy, sharesOutInput ? Math.max(least, planSplits) : splits), 1, workers.size());
   }
 
   private void connect(RemoteSource source, Stage reader, List<Stage> stages) {

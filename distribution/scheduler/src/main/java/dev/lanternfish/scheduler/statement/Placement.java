@@ -8,6 +8,7 @@ import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
+import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.Split;
@@ -17,19 +18,24 @@ import org.jspecify.annotations.Nullable;
 
 /** An assignment on a node, as its coordinator follows it. */
 final class Placement {
+  /** Answers its tasks' requests for splits. */
+  interface Splits {
+    @Nullable Split next(Placement placement, SplitRequest request);
+  }
+
   final long id;
   final Peer node;
   final List<TaskSpec> tasks;
 
   private final Statement statement;
-  private final Attempt attempt;
+  private final Splits splits;
   private final CompletableFuture<Report> ended = new CompletableFuture<>();
   private volatile Report report = Report.NOTHING_YET;
 
-  Placement(Statement statement, Attempt attempt, Peer node, List<TaskSpec> tasks) {
+  Placement(Statement statement, Splits splits, Peer node, List<TaskSpec> tasks) {
     this.id = statement.scheduler.nextId();
     this.statement = statement;
-    this.attempt = attempt;
+    this.splits = splits;
     this.node = node;
     this.tasks = tasks;
   }
@@ -78,6 +84,7 @@ final class Placement {
   private Report giveUpIfCutOff(Report latest) {
     if (latest.ended()
         || isLocal()
+        || latest.tasks().stream().anyMatch(Placement::asksAhead)
         || latest.storeSilence().compareTo(statement.storePatience()) < 0) {
       return latest;
     }
@@ -94,8 +101,13 @@ final class Placement {
                 .formatted(node, latest.storeSilence().toSeconds())));
   }
 
-  @Nullable Split nextSplit(int fragment) {
-    return attempt.nextSplit(this, fragment);
+  /** A piece that has its rows on disk needs nothing of the store for now. */
+  private static boolean asksAhead(Report.Task task) {
+    return task.waitingRows() > 0;
+  }
+
+  @Nullable Split nextSplit(SplitRequest request) {
+    return splits.next(this, request);
   }
 
   /** Asks the node to stop the tasks. If it never hears, their lease or the silence ends them. */

@@ -9,13 +9,13 @@ import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.StatementRunner;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.task.TaskHost;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /** Runs the plans of one coordinator. */
 public final class Scheduler implements StatementRunner {
@@ -44,15 +44,20 @@ public final class Scheduler implements StatementRunner {
               if (placement == null) {
                 throw new PeerLostException(from, "its tasks were given up");
               }
-              return completedFuture(
-                  new TaskMethods.NextSplit(placement.nextSplit(request.fragment())));
+              return completedFuture(new TaskMethods.NextSplit(placement.nextSplit(request)));
             });
   }
 
   @Override
   public Execution start(
-      DistributedPlan plan, StatementContext context, CoordinatorRows rows, BooleanSupplier fresh) {
-    return new RunningStatement(new Statement(this, plan, context, rows), fresh);
+      DistributedPlan plan, StatementContext context, CoordinatorRows rows, Submitter submitter) {
+    Statement statement = new Statement(this, plan, context, rows, submitter);
+    if (submitter.pieces().isPresent() && !StagedStatement.stopsCallsEarly(plan)) {
+      return new StagedStatement(statement, submitter.pieces().get());
+    }
+    return StagedStatement.isOneStage(plan)
+        ? new StagedStatement(statement, null)
+        : new StreamingStatement(statement);
   }
 
   long nextId() {

@@ -20,9 +20,7 @@ final class Stage {
     /** A scan that feeds the coordinator. Tasks are added as workers come and have room. */
     ELASTIC,
     /** An elastic scan whose reader may soon have enough. It grows only while the reader waits. */
-    SPARING,
-    /** An elastic scan that writes files. A task that is lost is done again, alone. */
-    PIECES
+    SPARING
   }
 
   final Fragment fragment;
@@ -54,6 +52,6 @@ final class Stage {
   private TaskSpec task(Slot slot, boolean oneDriver) {
     TaskSpec.Size sized =
         oneDriver ? new TaskSpec.Size(size.tasks(), 1, 1, size.readerBytes()) : size;
-    return new TaskSpec(fragment, sized, slot.inputs(), slot.targets());
+    return new TaskSpec(fragment, sized, slot.inputs(), slot.targets(), null);
   }
 }

@@ -1,8 +1,11 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.exec.call.KeptAnswers;
 import dev.lanternfish.plan.DistributedPlan;
@@ -11,6 +14,7 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.task.LimitHistory;
 import dev.lanternfish.scheduler.task.NodeServices;
 import dev.lanternfish.tables.Split;
@@ -18,6 +22,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** What all the attempts at one plan share. */
 final class Statement {
@@ -44,10 +52,22 @@ final class Statement {
   /** The LIMIT promise's W x B, which model predicates and hedges share. */
   final long limitSlack;
 
+  /** Completes when it ends, however it does. */
+  final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+
+  private final Submitter submitter;
   private final Map<Integer, List<Split>> splits = new HashMap<>();
+  private final AtomicBoolean callsClosed = new AtomicBoolean();
+  private volatile @Nullable StatementCalls calls;
+  private volatile long splitRows;
 
   Statement(
-      Scheduler scheduler, DistributedPlan plan, StatementContext context, CoordinatorRows rows) {
+      Scheduler scheduler,
+      DistributedPlan plan,
+      StatementContext context,
+      CoordinatorRows rows,
+      Submitter submitter) {
+    this.submitter = submitter;
     this.scheduler = scheduler;
     this.node = scheduler.host.node();
     this.plan = plan;
@@ -57,6 +77,66 @@ final class Statement {
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
     this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
+  }
+
+  /** Finds its splits, grants its lease, and starts its books. Blocks. */
+  void open() {
+    cancelled.thenRun(history::clear);
+    splitRows =
+        plan.fragments().stream()
+            .flatMap(fragment -> splits(fragment).stream())
+            .mapToLong(Split::rows)
+            .sum();
+    if (usesWorkers() || callsModels()) {
+      StatementLeases.Grant grant = node.cluster().leases().grant(context.id(), submitter::isFresh);
+      cancelled.thenRun(grant::close);
+    }
+    if (callsModels()) {
+      boolean limited = !plan.limitedSites().isEmpty() || isPaced();
+      calls = node.calls().open(context, limited ? Math.ceilDiv(limitSlack, 2) : Long.MAX_VALUE);
+    }
+  }
+
+  void checkCancelled() {
+    if (cancelled.isDone()) {
+      throw cancelled.join();
+    }
+  }
+
+  /** Stops whatever still runs, and makes the figures of its calls final. */
+  void close() {
+    cancelled.complete(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
+    StatementCalls books = calls;
+    if (books != null && callsClosed.compareAndSet(false, true)) {
+      books.close();
+    }
+  }
+
+  Map<Integer, CallStats> callsBySite() {
+    StatementCalls books = calls;
+    return books == null ? Map.of() : books.bySite();
+  }
+
+  /** An estimate of the rows of all its scans, or 0 before it is opened. */
+  long splitRows() {
+    return splitRows;
+  }
+
+  /**
+   * Why it is not advancing.
+   *
+   * @param queued whether no node has admitted its tasks
+   */
+  Optional<String> waitingFor(Optional<String> storeTrouble, boolean queued) {
+    if (cancelled.isDone()) {
+      return Optional.empty();
+    }
+    if (usesWorkers() && workers.active() == 0) {
+      return Optional.of("a worker: none is up");
+    }
+    return storeTrouble
+        .map(trouble -> "the store: " + trouble)
+        .or(() -> Optional.of("memory: other statements hold it all").filter(_ -> queued));
   }
 
   /** Blocks the first time. Every attempt reads the same splits. */

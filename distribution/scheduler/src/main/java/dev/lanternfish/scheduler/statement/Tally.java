@@ -2,50 +2,65 @@ package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.protocol.Report;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
-/** Sums over the latest reports of an attempt's nodes. */
-record Tally(DistributedPlan plan, List<Report> reports) {
-  long bufferedBytes() {
-    return reports.stream().mapToLong(Report::bufferedBytes).sum();
-  }
+/** Sums over finished pieces and the latest reports of running tasks. */
+final class Tally {
+  private final List<long[]> rowsByNode;
+  private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
+  private long bufferedBytes;
+  private long processedRows;
+  private long writtenRows;
 
-  long processedRows() {
-    return tasks().mapToLong(Report.Task::processedRows).sum();
-  }
-
-  long writtenRows() {
-    return tasks().mapToLong(Report.Task::writtenRows).sum();
-  }
-
-  Map<Answer.Reason, Long> failedRows() {
-    Map<Answer.Reason, Long> sums = new EnumMap<>(Answer.Reason.class);
-    tasks()
-        .forEach(
-            task ->
-                task.failedRows().forEach((reason, rows) -> sums.merge(reason, rows, Long::sum)));
-    return sums;
-  }
-
-  List<List<Long>> rowsByNode() {
-    List<long[]> sums =
+  Tally(DistributedPlan plan) {
+    rowsByNode =
         plan.fragments().stream()
             .map(each -> new long[(int) each.root().descendants().count()])
             .toList();
-    for (Report.Task task : tasks().toList()) {
-      for (int node = 0; node < task.rowsByNode().size(); node++) {
-        sums.get(task.fragment())[node] += task.rowsByNode().get(node);
-      }
-    }
-    return sums.stream().map(rows -> Arrays.stream(rows).boxed().toList()).toList();
   }
 
-  private Stream<Report.Task> tasks() {
-    return reports.stream().flatMap(report -> report.tasks().stream());
+  void add(Report report) {
+    bufferedBytes += report.bufferedBytes();
+    for (Report.Task task : report.tasks()) {
+      processedRows += task.processedRows();
+      add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
+    }
+  }
+
+  void add(int fragment, Piece piece) {
+    add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
+  }
+
+  private void add(int fragment, List<Long> rows, long written, Map<Answer.Reason, Long> failed) {
+    for (int node = 0; node < rows.size(); node++) {
+      rowsByNode.get(fragment)[node] += rows.get(node);
+    }
+    writtenRows += written;
+    failed.forEach((reason, count) -> failedRows.merge(reason, count, Long::sum));
+  }
+
+  long bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  long processedRows() {
+    return processedRows;
+  }
+
+  long writtenRows() {
+    return writtenRows;
+  }
+
+  Map<Answer.Reason, Long> failedRows() {
+    return failedRows;
+  }
+
+  List<List<Long>> rowsByNode() {
+    return rowsByNode.stream().map(rows -> Arrays.stream(rows).boxed().toList()).toList();
   }
 }

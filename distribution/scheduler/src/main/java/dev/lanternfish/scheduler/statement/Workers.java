@@ -57,8 +57,8 @@ final class Workers {
         .anyMatch(blame -> blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts()));
   }
 
-  boolean anyActive() {
-    return !membership.activeWorkers().isEmpty();
+  int active() {
+    return membership.activeWorkers().size();
   }
 
   boolean isDraining(Peer peer) {

@@ -85,6 +85,16 @@ final class HostedTasks {
     return ended;
   }
 
+  /** Completes once a piece has passed all its rows to its calls, or has ended. */
+  CompletableFuture<?> exhausted() {
+    return tasks.getFirst().readAhead().map(ReadAhead::exhausted).orElse(ended);
+  }
+
+  /** A piece then waits for the answers that it has asked for, and is done again elsewhere. */
+  void startNoMoreRows() {
+    tasks.forEach(task -> task.readAhead().ifPresent(ReadAhead::cutShort));
+  }
+
   boolean wasStarted() {
     return started.get();
   }

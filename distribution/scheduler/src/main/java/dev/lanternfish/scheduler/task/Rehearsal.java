@@ -95,7 +95,8 @@ public final class Rehearsal {
             new TableWrite(filter, table.writeTarget()),
             Fragment.Placement.WORKERS,
             Partitioning.GATHER);
-    TaskSpec task = new TaskSpec(fragment, new TaskSpec.Size(1, 1, 1, 0), List.of(), List.of());
+    TaskSpec task =
+        new TaskSpec(fragment, new TaskSpec.Size(1, 1, 1, 0), List.of(), List.of(), null);
     Json.read(Json.write(new Assignment(0, STATEMENT, false, 0, List.of(task))), Assignment.class);
 
     PageProcessor processor = Transform.of(filter).compile(STATEMENT);

@@ -3,16 +3,19 @@ package dev.lanternfish.scheduler.task;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.exchange.Exchanges;
 import dev.lanternfish.scheduler.protocol.Assignment;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An assignment, and what its tasks can reach from this node.
  *
  * @param ties null unless this node is the statement's coordinator
+ * @param turn completes when a piece may start its calls
  */
 record Site(
     Assignment assignment,
     Peer coordinator,
     NodeServices node,
     Exchanges exchanges,
-    @Nullable RootTies ties) {}
+    @Nullable RootTies ties,
+    CompletableFuture<?> turn) {}

@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.TaskContext;
@@ -16,6 +17,7 @@ import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.exec.pipeline.FragmentPlanner;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.stream.RowIdOperators;
 import dev.lanternfish.exec.stream.StreamingOperators;
 import dev.lanternfish.operators.HoldingOperators;
@@ -34,6 +36,7 @@ import dev.lanternfish.scheduler.protocol.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,10 +45,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One fragment running on this node. However it ends, all that it holds is freed at once. */
 final class Task {
+  private static final long QUOTA_QUEUE_MILLIS = 100;
+
   private final TaskSpec spec;
   private final Site site;
   private final TaskContext context;
   private final TaskEdges edges;
+  private final @Nullable PieceEdges piece;
   private final Reservation keptAnswersMemory;
   private final CallCounters counters = new CallCounters();
   private final RowIdOperators rowIds;
@@ -62,6 +68,7 @@ final class Task {
         site.node().memory().account(assignment.statement().id(), assignment.calling());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
+    piece = spec.piece() == null ? null : new PieceEdges(spec, spec.piece(), site, edges);
     rowIds = new RowIdOperators(assignment.id());
     keptAnswersMemory = memory.reserve();
     done.whenComplete((_, _) -> release());
@@ -85,7 +92,8 @@ final class Task {
       return false;
     }
     drivers = planner.createDrivers();
-    List<CompletableFuture<Void>> parts = new ArrayList<>(List.of(drivers.done()));
+    List<CompletableFuture<Void>> parts =
+        new ArrayList<>(List.of(piece == null ? drivers.done() : piece.stored(drivers.done())));
     edges.inlets.forEach(inlet -> parts.add(inlet.delivered()));
     Futures.allOrFirstFailure(parts, done);
     if (!edges.inlets.isEmpty()) {
@@ -111,8 +119,10 @@ final class Task {
             root,
             context,
             count,
-            Stream.concat(Stream.of(edges), operators(calls).stream()).toList());
-    planner.end(edges.send(planner.plan(root), planner));
+            Streams.concat(Stream.ofNullable(piece), Stream.of(edges), operators(calls).stream())
+                .toList());
+    Pipeline rows = planner.plan(root);
+    planner.end(piece == null ? edges.send(rows, planner) : piece.send(rows));
     return planner;
   }
 
@@ -188,13 +198,25 @@ final class Task {
         rows.set(i, Math.max(rows.get(i), rows.get(i - 1)));
       }
     }
+    long read = readAhead().map(ReadAhead::addedRows).orElse(0L);
+    long held = readAhead().map(ReadAhead::heldRows).orElse(0L);
+    double decided = (1 - (double) held / Math.max(1, read)) * counters.decidedShare();
+    boolean whole = piece != null && done.isDone();
     return new Report.Task(
         spec.fragment().id(),
         rows,
-        (long) (edges.scannedRows.sum() * counters.decidedShare()),
+        (long) (edges.scannedRows.sum() * decided),
+        (long) Math.ceil(read * (1 - decided)),
         edges.writtenRows.sum(),
         counters.failedRows(),
-        done.isDone() ? edges.keptOutput.pages() : List.of());
+        readAhead().map(ahead -> ahead.exhausted().isDone()).orElse(false),
+        callers.stream().anyMatch(caller -> caller.queueMillis() > QUOTA_QUEUE_MILLIS),
+        whole ? requireNonNull(piece).pages() : List.of(),
+        whole ? requireNonNull(piece).files() : List.of());
+  }
+
+  Optional<ReadAhead> readAhead() {
+    return Optional.ofNullable(piece).flatMap(PieceEdges::readAhead);
   }
 
   private void release() {
@@ -204,6 +226,9 @@ final class Task {
     callers.forEach(ModelCaller::close);
     edges.inlets.forEach(inlet -> inlet.delivered().cancel(false));
     edges.outlets.forEach(RemoteOutlet::close);
+    if (piece != null) {
+      piece.close();
+    }
     context.memory().close();
   }
 }

@@ -12,6 +12,7 @@ import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
 import dev.lanternfish.exec.exchange.HeldPages;
+import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.exchange.MergeSource;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
@@ -27,10 +28,14 @@ import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.Split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -41,9 +46,12 @@ final class TaskEdges implements OperatorPlanner {
 
   final List<RemoteOutlet> outlets = new ArrayList<>();
   final List<RemoteInlet> inlets = new ArrayList<>();
-  final KeptPages keptOutput = new KeptPages();
+
   final LongAdder scannedRows = new LongAdder();
   final LongAdder writtenRows = new LongAdder();
+
+  /** A piece says in each how much it has read. */
+  Supplier<TaskMethods.SplitRequest> requests;
 
   private final TaskSpec spec;
   private final Site site;
@@ -51,6 +59,8 @@ final class TaskEdges implements OperatorPlanner {
   TaskEdges(TaskSpec spec, Site site) {
     this.spec = spec;
     this.site = site;
+    requests =
+        () -> new TaskMethods.SplitRequest(site.assignment().id(), spec.fragment().id(), 0, 0);
   }
 
   @Override
@@ -59,7 +69,14 @@ final class TaskEdges implements OperatorPlanner {
     if (transform.input() instanceof Scan scan
         && !(scan.source() instanceof ScanSource.Coordinator)
         && !transform.mayInflate()) {
-      return Optional.of(scan(scan, transform, RowKeys.areWanted(spec.fragment(), node), planner));
+      return Optional.of(
+          read(
+              Math.min(planner.drivers(), spec.size().scanDrivers()),
+              spec.size().readerBytes(),
+              this::nextSplit,
+              split -> site.node().storage().open(scan, split),
+              transform,
+              node));
     }
     return Optional.ofNullable(
         switch (node) {
@@ -79,18 +96,31 @@ final class TaskEdges implements OperatorPlanner {
         });
   }
 
-  private Pipeline scan(Scan scan, Transform transform, boolean keyed, TaskPlanner planner) {
-    TaskMethods.SplitRequest request =
-        new TaskMethods.SplitRequest(site.assignment().id(), spec.fragment().id());
-    return new Pipeline(Math.min(planner.drivers(), spec.size().scanDrivers()))
+  CompletableFuture<TaskMethods.NextSplit> nextSplit() {
+    return site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, requests.get());
+  }
+
+  /**
+   * Reads splits through a transform.
+   *
+   * @param node the top of the transform
+   */
+  Pipeline read(
+      int drivers,
+      long readerBytes,
+      Supplier<CompletableFuture<TaskMethods.NextSplit>> splits,
+      Function<Split, PageSource> open,
+      Transform transform,
+      PlanNode node) {
+    boolean keyed = RowKeys.areWanted(spec.fragment(), node);
+    return new Pipeline(drivers)
         .then(
-            spec.size().readerBytes(),
+            readerBytes,
             context ->
                 new ScanOperator(
                     context,
-                    () ->
-                        site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, request),
-                    split -> site.node().storage().open(scan, split),
+                    splits,
+                    open,
                     transform.compile(context.statement()),
                     keyed ? new RowKeys(spec.fragment().id()) : null,
                     scannedRows));
@@ -138,11 +168,9 @@ final class TaskEdges implements OperatorPlanner {
 
   /** Ends the fragment's last pipeline with the operator that sends its rows on. */
   Pipeline send(Pipeline rows, TaskPlanner planner) {
-    RootTies ties = site.ties();
     if (spec.targets().isEmpty()) {
-      return ties == null
-          ? rows.then(_ -> new ExchangeSink.ToAll(List.of(keptOutput)))
-          : planner.gather(rows).then(_ -> new ExchangeSink.ToAll(List.of(ties.result())));
+      Inlet result = requireNonNull(requireNonNull(site.ties()).result());
+      return planner.gather(rows).then(_ -> new ExchangeSink.ToAll(List.of(result)));
     }
     List<List<TaskSpec.Target>> readers =
         List.copyOf(

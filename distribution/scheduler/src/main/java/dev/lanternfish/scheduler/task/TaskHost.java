@@ -12,6 +12,7 @@ import dev.lanternfish.scheduler.exchange.Exchanges;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import io.micrometer.core.instrument.Metrics;
@@ -75,7 +76,8 @@ public final class TaskHost implements AutoCloseable {
    */
   public boolean prepare(Assignment assignment, Peer coordinator, @Nullable RootTies ties) {
     HostedTasks tasks =
-        new HostedTasks(new Site(assignment, coordinator, node, exchanges, ties), drivers);
+        new HostedTasks(
+            new Site(assignment, coordinator, node, exchanges, ties, turnOf(assignment)), drivers);
     if ((draining && ties == null) || !tasks.admit(cores)) {
       return false;
     }
@@ -88,6 +90,14 @@ public final class TaskHost implements AutoCloseable {
       tasks.ended().whenComplete((_, _) -> lease.close());
     }
     return true;
+  }
+
+  private CompletableFuture<?> turnOf(Assignment assignment) {
+    return assignment.tasks().getFirst().piece() instanceof PieceSpec piece
+            && piece.after() != null
+            && hosted.get(piece.after()) instanceof HostedTasks before
+        ? before.exhausted()
+        : completedFuture(null);
   }
 
   private void onLeaseEnded(HostedTasks tasks, StatementLeases.End end) {
@@ -144,6 +154,7 @@ public final class TaskHost implements AutoCloseable {
    */
   public CompletableFuture<Void> drain() {
     draining = true;
+    hosted.values().forEach(HostedTasks::startNoMoreRows);
     checkDrained();
     return drained;
   }

@@ -28,7 +28,9 @@ final class TestNode implements AutoCloseable {
         RpcServer.start(
             transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "a secret for this test"));
     Storage storage = new Storage(new Way(shared), S3Settings.NONE);
-    host = new TaskHost(new NodeServices(rpc, cluster, storage, null, memory, Path.of("unused")));
+    host =
+        new TaskHost(
+            new NodeServices(rpc, cluster, storage, null, memory, Path.of("target/spill")));
   }
 
   @Override

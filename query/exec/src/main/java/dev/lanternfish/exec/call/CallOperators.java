@@ -3,6 +3,7 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -47,6 +48,11 @@ public final class CallOperators implements OperatorPlanner {
           context -> new CallOperator(context, phase, paced ? new Demand(0) : demand, environment));
     }
     return Optional.of(pipeline);
+  }
+
+  /** The most rows a second that the asks' quotas could allow. */
+  public static double rowsPerSecond(List<Ask> asks) {
+    return AskWindow.rowsPerSecond(asks);
   }
 
   private static boolean isLimited(PlanNode node) {

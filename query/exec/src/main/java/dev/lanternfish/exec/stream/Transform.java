@@ -5,19 +5,15 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Inflation;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A projection over a filter, either of which may be absent. They are evaluated as one. */
 public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projections) {
-  private static final Set<String> INFLATING_FUNCTIONS =
-      Set.of("repeat", "lpad", "rpad", "format", "array_fill", "replace", "regexp_replace");
-  private static final int LONG_TEXT = 512;
-
   /** As much of the top of a plan as makes one transform, which may be nothing. */
   public static Transform of(PlanNode node) {
     PlanNode below = node instanceof Project project ? project.input() : node;
@@ -27,7 +23,7 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
       return new Transform(below, null, projections);
     }
     // Left alone, the filter can still join a scan, and keep it from decoding columns.
-    return projections.stream().anyMatch(Transform::mayInflate)
+    return projections.stream().anyMatch(Inflation::isPossible)
         ? new Transform(filter, null, projections)
         : new Transform(filter.input(), filter.condition(), projections);
   }
@@ -40,17 +36,8 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
 
   /** Whether a page of ordinary size might not fit in memory once these expressions have run. */
   public boolean mayInflate() {
-    return (filter != null && mayInflate(filter))
-        || projections.stream().anyMatch(Transform::mayInflate);
-  }
-
-  private static boolean mayInflate(Expr expression) {
-    return switch (expression) {
-      case Expr.Constant constant ->
-          constant.value() instanceof String text && text.length() > LONG_TEXT;
-      case Expr.Call call when INFLATING_FUNCTIONS.contains(call.function()) -> true;
-      default -> expression.arguments().stream().anyMatch(Transform::mayInflate);
-    };
+    return (filter != null && Inflation.isPossible(filter))
+        || projections.stream().anyMatch(Inflation::isPossible);
   }
 
   public PageProcessor compile(StatementContext statement) {

@@ -67,6 +67,10 @@ public final class Estimator {
     return defined.isEmpty() ? estimate : estimate.with(defined);
   }
 
+  public double largestSplitShare(Scan scan) {
+    return source.largestSplitShare(scan);
+  }
+
   /** The rows of the largest table that a relation reads. It may use outer variables. */
   public double largestScan(Rel rel) {
     return Rels.nodes(rel).stream()

@@ -16,4 +16,7 @@ public interface StatisticsSource {
    * @return how many rows each stands for, or NaN if there is no sample
    */
   double sample(Scan scan, Consumer<SourcePage> rows);
+
+  /** The share of the scan's rows that its largest split holds. */
+  double largestSplitShare(Scan scan);
 }

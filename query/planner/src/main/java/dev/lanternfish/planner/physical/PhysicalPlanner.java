@@ -49,15 +49,17 @@ public final class PhysicalPlanner {
   private final JoinPlanner joins;
   private final AggregatePlanner aggregates;
   private final CallPlanner callPlanner;
+  private final CallInputs callInputs;
   private boolean makesCalls;
 
-  public PhysicalPlanner(Estimator estimator, int workers, Annotations annotations) {
+  public PhysicalPlanner(Estimator estimator, int workers, boolean job, Annotations annotations) {
     this.estimator = estimator;
     this.annotations = annotations;
     this.flows = new FlowBuilder(annotations);
     this.joins = new JoinPlanner(flows, estimator, workers);
     this.aggregates = new AggregatePlanner(flows);
     this.callPlanner = new CallPlanner(flows);
+    this.callInputs = new CallInputs(flows, estimator, workers, job);
   }
 
   /**
@@ -145,11 +147,9 @@ public final class PhysicalPlanner {
               flows.gather(input.isDistributed() ? first(input, limit.rowsRead()) : input), limit);
       case Rel.Generate generate -> generate(generate, input);
       case Rel.Calls calls ->
-          callPlanner.calls(
-              calls,
-              readInPart || calls.isStopped()
-                  ? flows.gather(input)
-                  : spreadIfLarge(input, calls.input(), COORDINATOR_ROWS));
+          readInPart || calls.isStopped()
+              ? callPlanner.calls(calls, flows.gather(input))
+              : callInputs.calls(calls, input, callPlanner);
     };
   }
 

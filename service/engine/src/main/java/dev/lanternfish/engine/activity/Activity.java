@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement from its start to its end: the way to cancel it, and its figures. Thread-safe. */
 public final class Activity {
+  private static final double ALMOST_DONE = 0.99;
   private static final int MAX_TEXT_LENGTH = 20_000;
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
@@ -57,22 +58,26 @@ public final class Activity {
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile long rows;
+  private volatile @Nullable String waitingFor;
+  private Progress shown;
+  private long shownNanos = System.nanoTime();
   private volatile @Nullable Failure failure;
   private volatile @Nullable Instant ended;
 
   /**
-   * @param spentBefore by the earlier runs of a job
+   * @param before where the earlier runs of a job got to
    */
-  public Activity(String id, String user, @Nullable String job, String sql, CallStats spentBefore) {
+  public Activity(String id, String user, @Nullable String job, String sql, Progress before) {
     this.id = id;
     this.user = user;
     this.job = job;
     this.sql = cut(sql);
-    this.spentBefore = spentBefore;
+    this.spentBefore = before.calls();
+    this.shown = before;
   }
 
   public Activity(String user, String sql) {
-    this(newId(), user, null, sql, CallStats.ZERO);
+    this(newId(), user, null, sql, Progress.NONE);
   }
 
   public static String newId() {
@@ -158,6 +163,7 @@ public final class Activity {
   public void attach(PlannedQuery plan, Execution execution) {
     runs.add(new Run(plan, execution::stats));
     running = execution;
+    waitingFor = null;
     if (cancelled.isDone()) {
       execution.cancel(cancelled.join());
     }
@@ -209,23 +215,39 @@ public final class Activity {
     return true;
   }
 
+  /** Says why a job is not advancing, until it starts another plan. */
+  public void waitFor(String reason) {
+    waitingFor = reason;
+  }
+
+  /** It never goes back. */
   public Progress progress() {
+    Progress latest = measure();
+    synchronized (runs) {
+      long now = System.nanoTime();
+      shown = latest.after(shown, Duration.ofNanos(ended == null ? now - shownNanos : 0));
+      shownNanos = now;
+      return ended != null && failure == null ? shown.completed(rows) : shown;
+    }
+  }
+
+  private Progress measure() {
+    String waiting = waitingFor;
     double fraction = 0;
     long rowsDone = 0;
     long estimatedCalls = 0;
     CallStats calls = spentBefore;
     Map<Answer.Reason, Long> failedRows = Map.of();
-    // Rows and failures are those of the last plan: an UPDATE's first only finds the files.
     for (Run run : runs) {
       ExecutionStats stats = run.stats().get();
-      fraction = stats.progress();
+      fraction = Math.min(stats.progress(), ALMOST_DONE);
       rowsDone = stats.rowsDone();
-      failedRows = stats.failedRows().isEmpty() ? failedRows : stats.failedRows();
+      failedRows = run.plan().plan().callSites().isEmpty() ? failedRows : stats.failedRows();
       estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
       calls = calls.plus(stats.calls());
+      waiting = stats.waitingFor().orElse(waiting);
     }
-    var progress = new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows);
-    return ended != null && failure == null ? progress.completed(rows) : progress;
+    return new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting);
   }
 
   /** What each call site has used, leaving out the earlier runs of a job. */

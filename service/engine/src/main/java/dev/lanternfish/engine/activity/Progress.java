@@ -5,27 +5,55 @@ import static java.util.stream.Collectors.joining;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.pgwire.Notice;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a statement has got, and what that has cost.
  *
  * @param fraction from 0 to 1
  * @param failedRows the answers that became NULL, by reason
+ * @param activeSeconds how long a job has been advancing, which leaves out its pauses
+ * @param waitingFor why it is not advancing
  */
 public record Progress(
     double fraction,
     long rowsDone,
     long estimatedCalls,
     CallStats calls,
-    Map<Answer.Reason, Long> failedRows) {
-  public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of());
+    Map<Answer.Reason, Long> failedRows,
+    double activeSeconds,
+    @Nullable String waitingFor) {
+  private static final double LEAST_TELLING_FRACTION = 0.01;
+
+  public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of(), 0, null);
 
   public Progress completed(long rows) {
-    return new Progress(1, rows, estimatedCalls, calls, failedRows);
+    return new Progress(1, rows, estimatedCalls, calls, failedRows, activeSeconds, null);
+  }
+
+  /**
+   * The figures to show after {@code earlier}. Work that is being done again is not taken back, and
+   * the time between the two counts unless it was spent waiting.
+   */
+  public Progress after(Progress earlier, Duration elapsed) {
+    return new Progress(
+        Math.max(fraction, earlier.fraction),
+        Math.max(rowsDone, earlier.rowsDone),
+        estimatedCalls == 0 ? earlier.estimatedCalls : estimatedCalls,
+        calls,
+        fraction == 0 ? earlier.failedRows : failedRows,
+        earlier.activeSeconds + (waitingFor == null ? elapsed.toNanos() / 1e9 : 0),
+        waitingFor);
+  }
+
+  /** At the pace so far, once there is one. */
+  public @Nullable Double secondsLeft() {
+    return fraction < LEAST_TELLING_FRACTION ? null : activeSeconds * (1 - fraction) / fraction;
   }
 
   public long failedRowCount() {

@@ -9,14 +9,27 @@ import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Stands in for the session that submitted a job. */
-record JobCaller(Catalog catalog, String user, JobDefinition job, Work work, BooleanSupplier fresh)
+/**
+ * Stands in for the session that submitted a job.
+ *
+ * @param files null while the job is only checked
+ */
+record JobCaller(
+    Catalog catalog,
+    String user,
+    JobDefinition job,
+    Work work,
+    BooleanSupplier fresh,
+    @Nullable JobFiles files)
     implements Caller {
   @Override
   public int processId() {
@@ -51,6 +64,16 @@ record JobCaller(Catalog catalog, String user, JobDefinition job, Work work, Boo
   @Override
   public boolean isFresh() {
     return fresh.getAsBoolean();
+  }
+
+  @Override
+  public Optional<PieceLog> pieces() {
+    return Optional.ofNullable(files).map(JobFiles::pieces);
+  }
+
+  @Override
+  public byte[] once(String name, Supplier<byte[]> make) {
+    return files == null ? make.get() : files.once(name, make);
   }
 
   @Override

@@ -17,7 +17,6 @@ import dev.lanternfish.engine.query.Caller;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
-import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -26,6 +25,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Tables;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,6 +42,9 @@ public final class JobCommands {
 
   private static final int MAX_RUNNING = 1000;
   private static final Duration POLL = Duration.ofMillis(25);
+
+  /** Until then, the same SUBMIT is taken for a retry. Later it is someone's next night. */
+  private static final Duration RECEIPT_LIFE = Duration.ofHours(1);
 
   private final Scope scope;
   private final Jobs jobs;
@@ -77,7 +80,8 @@ public final class JobCommands {
     }
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
-      JobDefinition definition = check(statement, trial);
+      JobDefinition definition = define(statement, trial);
+      check(scope.user(), definition, trial);
       store.bookmark(definition.catalogVersion());
       var job =
           new JobEntry(
@@ -104,22 +108,24 @@ public final class JobCommands {
     return new Result.Command("SUBMIT JOB");
   }
 
-  /** Binds and plans the statement, so that a mistake in it fails the SUBMIT. */
-  private JobDefinition check(DataStatement statement, Work trial) {
+  private JobDefinition define(DataStatement statement, Work trial) {
     Caller session = scope.caller();
-    var definition =
-        new JobDefinition(
-            statement.sql(),
-            scope.parameters(),
-            session.settings(),
-            session.processId(),
-            session.now(),
-            trial.catalogVersion(),
-            new TreeMap<>());
-    var caller = new JobCaller(store, scope.user(), definition, trial, () -> true);
-    new Writes(new Scope(scope.services(), caller, scope.activity(), scope.parameters()))
-        .check(statement);
-    return definition;
+    return new JobDefinition(
+        statement.sql(),
+        scope.parameters(),
+        session.settings(),
+        session.processId(),
+        session.now(),
+        trial.catalogVersion(),
+        new TreeMap<>());
+  }
+
+  /** Binds and plans the statement, so that a mistake or a missing privilege shows at once. */
+  private void check(String user, JobDefinition definition, Work trial) {
+    var caller = new JobCaller(store, user, definition, trial, () -> true, null);
+    var activity = new Activity(user, definition.sql());
+    new Writes(new Scope(scope.services(), caller, activity, definition.parameters()))
+        .check(definition.statement());
   }
 
   /** Fails if the name belongs to another statement or another user. */
@@ -135,6 +141,16 @@ public final class JobCommands {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT,
           "job \"" + name + "\" already exists, with another statement or another owner");
+    }
+    Instant ended = job.get().ended();
+    if (job.get().state() == JobEntry.State.COMMITTED
+        && ended != null
+        && ended.isBefore(Instant.now().minus(RECEIPT_LIFE))) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          ("job \"%s\" already ran, and committed at %s: to run it again, use another name or"
+                  + " DROP JOB, and to run it regularly, submit it with a SCHEDULE")
+              .formatted(name, ended.truncatedTo(ChronoUnit.SECONDS)));
     }
     return true;
   }
@@ -175,34 +191,50 @@ public final class JobCommands {
 
   private Result resume(String name) {
     scope.caller().commitBefore("resuming a job");
-    Settings resuming = scope.caller().settings();
-    JobEntry job =
-        change(
-            name,
-            (catalog, now) -> {
-              refuseIf(now.state() == JobEntry.State.COMMITTED, name, "has already committed");
-              refuseIf(now.isRunning(), name, "is already running");
-              catalog.put(JobEntry.KEYSPACE, name, now.runningOn(self()));
-              catalog.update(
-                  JobDefinition.KEYSPACE,
-                  name,
-                  old -> old.withSettings(old.settings().withPolicyAndBudgetsOf(resuming)));
-            });
+    JobEntry job = owned(new Draft(store.snapshot()), name, scope.principal());
+    refuseUnlessStopped(job);
+    // Its last run may still be ending, and the budget must count all that it has spent.
+    jobs.announce(job);
+    JobDefinition stored = new Draft(store.cached()).require(JobDefinition.KEYSPACE, name);
+    JobDefinition definition =
+        stored.withSettings(stored.settings().withPolicyAndBudgetsOf(scope.caller().settings()));
+    try (var trial = scope.services().beginAt(definition.catalogVersion())) {
+      check(job.user(), definition, trial);
+    }
+    change(
+        name,
+        (catalog, now) -> {
+          refuseUnlessStopped(now);
+          refuseIf(
+              !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
+              name,
+              "was changed by another session meanwhile");
+          catalog.put(JobEntry.KEYSPACE, name, now.runningOn(self()));
+          catalog.put(JobDefinition.KEYSPACE, name, definition);
+          JobFiles.resume(catalog, now);
+        });
     jobs.announce(job.runningOn(self()));
     return new Result.Command("RESUME JOB");
+  }
+
+  private static void refuseUnlessStopped(JobEntry job) {
+    refuseIf(job.state() == JobEntry.State.COMMITTED, job.name(), "has already committed");
+    refuseIf(job.isRunning(), job.name(), "is already running");
   }
 
   private Result drop(String name, boolean ifExists) {
     boolean missing = ifExists && !new Draft(store.snapshot()).contains(JobEntry.KEYSPACE, name);
     if (!scope.skips(missing, () -> JobEntry.KEYSPACE.missing(name))) {
-      change(
-          name,
-          (catalog, now) -> {
-            refuseIf(now.isRunning(), name, "is running: cancel it first");
-            catalog.remove(JobEntry.KEYSPACE, name);
-            catalog.remove(JobDefinition.KEYSPACE, name);
-            catalog.add(Tables.unpin(name));
-          });
+      JobEntry job =
+          change(
+              name,
+              (catalog, now) -> {
+                refuseIf(now.isRunning(), name, "is running: cancel it first");
+                catalog.remove(JobEntry.KEYSPACE, name);
+                catalog.remove(JobDefinition.KEYSPACE, name);
+                JobFiles.release(catalog, name);
+              });
+      JobFiles.deleteSoon(scope.services(), job);
     }
     return new Result.Command("DROP JOB");
   }

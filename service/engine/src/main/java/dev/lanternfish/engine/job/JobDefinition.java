@@ -4,6 +4,8 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,10 @@ record JobDefinition(
     Map<String, ScanSource> files) {
   static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
+
+  DataStatement statement() {
+    return (DataStatement) SqlParser.parse(sql).getFirst();
+  }
 
   JobDefinition withSettings(Settings changed) {
     return new JobDefinition(sql, parameters, changed, processId, now, catalogVersion, files);

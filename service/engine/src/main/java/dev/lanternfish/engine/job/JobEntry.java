@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.net.Peer;
 import java.time.Instant;
@@ -44,6 +45,18 @@ public record JobEntry(
   /** Whether a run that started from {@code started} still has the job. */
   boolean isHeldBy(JobEntry started) {
     return isRunning() && queryId.equals(started.queryId) && epoch == started.epoch;
+  }
+
+  /** The job as it stands, for a run that started from this entry, unless that has lost it. */
+  JobEntry requireHeld(Draft catalog) {
+    return catalog
+        .get(KEYSPACE, name)
+        .filter(now -> now.isHeldBy(this))
+        .orElseThrow(JobEntry::superseded);
+  }
+
+  static SqlException superseded() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the job was cancelled or taken over");
   }
 
   JobEntry runningOn(Peer coordinator) {

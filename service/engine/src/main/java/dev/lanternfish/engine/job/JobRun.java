@@ -12,10 +12,8 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.net.PeerLostException;
-import dev.lanternfish.sql.SqlParser;
-import dev.lanternfish.sql.statement.DataStatement;
-import dev.lanternfish.store.StoreException;
-import dev.lanternfish.tables.Tables;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -24,38 +22,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt at a job, on one coordinator. Its rows and its receipt are committed in one catalog
+ * One epoch of a job, on one coordinator. Its rows and its receipt are committed in one catalog
  * entry, and only while the job's epoch is still the one that it started with.
  */
 final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
-  private static final int MAX_ATTEMPTS = 20;
+
+  /** How often it may start over in a row for a reason that may be the job's own. */
+  private static final int MAX_SETBACKS = 20;
+
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private final Services services;
   private final JobEntry job;
   private final JobDefinition definition;
-  private final int attempt;
+  private final JobFiles files;
   private final Activity activity;
   private final Thread thread;
-  private boolean committing;
 
-  /**
-   * @param attempt counts this coordinator's runs in this epoch, from 1
-   */
-  JobRun(
-      Services services,
-      JobEntry job,
-      JobDefinition definition,
-      int attempt,
-      BooleanSupplier fresh) {
+  JobRun(Services services, JobEntry job, JobDefinition definition, BooleanSupplier fresh) {
     this.services = services;
     this.job = job;
     this.definition = definition;
-    this.attempt = attempt;
+    files = new JobFiles(services, job);
     activity =
-        new Activity(
-            job.queryId(), job.user(), job.name(), definition.sql(), job.progress().calls());
+        new Activity(job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
     services.activities().begin(activity);
     thread = Thread.ofVirtual().name("job-" + job.name()).unstarted(() -> run(fresh));
     thread.start();
@@ -63,10 +54,6 @@ final class JobRun {
 
   JobEntry job() {
     return job;
-  }
-
-  int attempt() {
-    return attempt;
   }
 
   Progress progress() {
@@ -92,7 +79,10 @@ final class JobRun {
         .get(JobEntry.KEYSPACE, job.name())
         .filter(
             now -> now.queryId().equals(job.queryId()) && now.state() != JobEntry.State.COMMITTED)
-        .filter(now -> now.progress().calls().calls() < progress.calls().calls())
+        .filter(
+            now ->
+                now.progress().calls().calls() < progress.calls().calls()
+                    || now.progress().fraction() < progress.fraction())
         .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.withProgress(progress)));
   }
 
@@ -101,10 +91,8 @@ final class JobRun {
     Future<?> timeout =
         activity.cancelAfter(definition.settings().duration(Setting.STATEMENT_TIMEOUT));
     try {
-      if (attempt > 1) {
-        activity.pause(RETRY_PAUSE);
-      }
-      writeAndCommit(fresh);
+      runUntilCommitted(fresh);
+      JobFiles.deleteSoon(services, job);
       services.activities().end(activity, null);
     } catch (RuntimeException | Error e) {
       SqlException error = SqlException.from(e);
@@ -115,36 +103,60 @@ final class JobRun {
     }
   }
 
+  /** Each try finds the pieces that the last one finished. */
+  private void runUntilCommitted(BooleanSupplier fresh) {
+    int setbacks = 0;
+    double furthest = 0;
+    while (true) {
+      try {
+        writeAndCommit(fresh);
+        return;
+      } catch (RuntimeException e) {
+        SqlException error = SqlException.from(e);
+        activity.detach();
+        activity.checkNotCancelled();
+        if (Failure.passes(error)) {
+          activity.waitFor("the store: " + error.getMessage());
+        } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
+          LOG.info("Job {} starts over: {}", job.name(), error.getMessage());
+        } else {
+          throw e;
+        }
+      }
+      if (progress().fraction() > furthest) {
+        furthest = progress().fraction();
+        setbacks = 0;
+      }
+      activity.pause(RETRY_PAUSE);
+    }
+  }
+
   private void writeAndCommit(BooleanSupplier fresh) {
     try (var work = services.beginAt(definition.catalogVersion())) {
-      var caller = new JobCaller(services.catalog(), job.user(), definition, work, fresh);
-      var statement = (DataStatement) SqlParser.parse(definition.sql()).getFirst();
-      new Writes(new Scope(services, caller, activity, definition.parameters())).run(statement);
+      var caller = new JobCaller(services.catalog(), job.user(), definition, work, fresh, files);
+
+      new Writes(new Scope(services, caller, activity, definition.parameters()))
+          .run(definition.statement());
       // A job that wrote no row still commits its receipt.
       work.change(_ -> {});
-      committing = true;
+
       work.commit(this::markCommitted);
     }
   }
 
   private void markCommitted(Draft catalog) {
     activity.checkNotCancelled();
-    JobEntry now = held(catalog).orElseThrow(JobRun::superseded);
+    JobEntry now = job.requireHeld(catalog);
     catalog.put(
         JobEntry.KEYSPACE,
         job.name(),
         now.withProgress(progress().completed(activity.rows())).committed());
-    catalog.add(Tables.unpin(job.name()));
-  }
-
-  static SqlException superseded() {
-    return new SqlException(SqlState.QUERY_CANCELED, "the job was cancelled or taken over");
+    JobFiles.release(catalog, job.name());
   }
 
   /** A job that is left running is started again by its coordinator, or taken over. */
   private void record(SqlException error) {
-    boolean again =
-        error.state() == SqlState.ADMIN_SHUTDOWN || (isTransient(error) && attempt < MAX_ATTEMPTS);
+    boolean again = error.state() == SqlState.ADMIN_SHUTDOWN;
     LOG.info("Job {} ({}) stopped with {}", job.name(), job.queryId(), error.state().code());
     Edit outcome =
         catalog -> {
@@ -161,14 +173,11 @@ final class JobRun {
     }
   }
 
-  private boolean isTransient(SqlException error) {
+  private static boolean isSetback(SqlException error) {
     return switch (error.state()) {
-      case TRANSACTION_RESOLUTION_UNKNOWN, CANNOT_CONNECT_NOW -> true;
-      // At the commit it is a conflict with another writer, which a replay would meet again.
-      case SERIALIZATION_FAILURE -> !committing;
-      default ->
-          error instanceof PeerLostException
-              || (error instanceof StoreException store && store.isUnclear());
+      case CANNOT_CONNECT_NOW, IO_ERROR -> true;
+      case SERIALIZATION_FAILURE -> !(error instanceof ConflictException);
+      default -> error instanceof PeerLostException;
     };
   }
 

@@ -61,7 +61,7 @@ public final class Jobs {
       List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
       for (JobRun run : runs.values()) {
         if (held.stream().noneMatch(job -> job.isHeldBy(run.job()))) {
-          run.stop(JobRun.superseded());
+          run.stop(JobEntry.superseded());
           if (!run.isAlive()) {
             runs.remove(run.job().name());
           }
@@ -91,6 +91,10 @@ public final class Jobs {
       Edit save = catalog -> alive.forEach(run -> run.saveProgress(catalog));
       services.catalog().commit(save::changeOf);
     }
+  }
+
+  public void deleteUnusedFiles() {
+    JobFiles.deleteUnused(services);
   }
 
   /** Stops this coordinator's runs, and leaves their jobs to be taken over. */
@@ -160,14 +164,13 @@ public final class Jobs {
     var catalog = new Draft(services.catalog().cached());
     // The last run may have ended the job since it was listed.
     if (catalog.get(JobEntry.KEYSPACE, job.name()).filter(now -> now.isHeldBy(job)).isPresent()) {
-      boolean retry = last != null && job.isHeldBy(last.job());
+
       runs.put(
           job.name(),
           new JobRun(
               services,
-              last != null && retry ? job.withProgress(last.progress()) : job,
+              last != null && job.isHeldBy(last.job()) ? job.withProgress(last.progress()) : job,
               catalog.require(JobDefinition.KEYSPACE, job.name()),
-              last != null && retry ? last.attempt() + 1 : 1,
               this::isFresh));
     }
   }

@@ -6,12 +6,14 @@ import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The session or job on whose behalf a statement runs. */
-public interface Caller {
+public interface Caller extends Submitter {
   String user();
 
   /** Names the caller's temporary schema too. */
@@ -33,8 +35,13 @@ public interface Caller {
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
 
-  /** Whether the caller still has the right to spend. Must not block. */
-  boolean isFresh();
+  /**
+   * Something that a statement makes once and builds on, such as a model that it has trained. A job
+   * stores it under the name, so that all its runs get the same. May block.
+   */
+  default byte[] once(String name, Supplier<byte[]> make) {
+    return make.get();
+  }
 
   /**
    * Commits what an implicit transaction has staged so far, for an action that other nodes can only

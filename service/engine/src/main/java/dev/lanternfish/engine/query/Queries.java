@@ -125,10 +125,7 @@ public final class Queries {
                 inputs.get(source.name()),
                 () -> Iterators.singletonIterator(builtIn.get(source.name())));
     Execution execution =
-        scope
-            .services()
-            .runner()
-            .start(plan.plan(), scope.context(), rows, scope.caller()::isFresh);
+        scope.services().runner().start(plan.plan(), scope.context(), rows, scope.caller());
     activity.attach(plan, execution);
     return new RowStream() {
       private boolean paced;

@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class SystemTables {
   private record Site(QueryInfo query, QueryInfo.SiteUsage usage) {}
 
-  private record Job(JobEntry entry, String sql) {}
+  private record Job(JobEntry entry, String sql) {
+    Optional<Progress> running() {
+      return Optional.of(entry.progress()).filter(_ -> entry.state() == JobEntry.State.RUNNING);
+    }
+  }
 
   private record Node(Member member, boolean keeper, Load load) {}
 
@@ -83,7 +87,10 @@ final class SystemTables {
         .text("query_id", job -> job.entry().queryId())
         .text("coordinator", job -> job.entry().holder().name())
         .instant("submitted_at", job -> job.entry().submitted())
-        .instant("ended_at", job -> job.entry().ended());
+        .instant("ended_at", job -> job.entry().ended())
+        .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
+        .number("active_seconds", job -> job.entry().progress().activeSeconds())
+        .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null));
   }
 
   /** The columns that statements and jobs share. */

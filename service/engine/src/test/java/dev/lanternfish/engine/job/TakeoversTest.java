@@ -53,7 +53,8 @@ class TakeoversTest {
   void onlyTheKeeperTakesAJobThatALiveHolderStopsClaiming() {
     dueAfter(0, JOB, KEEPER);
     JobEntry claimed =
-        JOB.withProgress(new Progress(0.5, 7, 0, new CallStats(7, 0, 0, 0, 0, 0, 0, 0), Map.of()));
+        JOB.withProgress(
+            new Progress(0.5, 7, 0, new CallStats(7, 0, 0, 0, 0, 0, 0, 0), Map.of(), 0, null));
     takeovers.answered(HOLDER, List.of(claimed));
     assertThat(dueAfter(4, JOB, KEEPER)).isEmpty();
     takeovers.answered(HOLDER, List.of());

@@ -2,24 +2,19 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.lanternfish.calls.StatementCalls;
-import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.protocol.Failure;
-import dev.lanternfish.tables.Split;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,35 +23,33 @@ import org.slf4j.LoggerFactory;
  * Admits a plan, reads its result, and replays it when a node is lost before any row has been
  * returned. It keeps its id and lease throughout, so a replay pays for no answer again.
  */
-final class RunningStatement implements Execution {
-  private static final Logger LOG = LoggerFactory.getLogger(RunningStatement.class);
+final class StreamingStatement implements Execution {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamingStatement.class);
 
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
 
   private final Statement statement;
-  private final BooleanSupplier fresh;
-  private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
-  private final AtomicBoolean callsClosed = new AtomicBoolean();
+  private final CompletableFuture<SqlException> cancelled;
   private final boolean writes;
 
   /** A write's result, which is held until it is whole. */
   private final ArrayDeque<Page> files = new ArrayDeque<>();
 
   private volatile @Nullable Attempt attempt;
-  private volatile @Nullable StatementCalls calls;
+
   private volatile boolean queued;
   private volatile boolean finished;
   private volatile long returnedRows;
-  private volatile long splitRows;
+
   private boolean opened;
   private int losses;
   private long callsAtLastLoss;
 
-  RunningStatement(Statement statement, BooleanSupplier fresh) {
+  StreamingStatement(Statement statement) {
     this.statement = statement;
-    this.fresh = fresh;
+    this.cancelled = statement.cancelled;
     this.writes = statement.has(TableWrite.class);
   }
 
@@ -77,7 +70,7 @@ final class RunningStatement implements Execution {
         Attempt current = attempt == null ? admit() : attempt;
         CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
         Page page = current.result.poll();
-        checkCancelled();
+        statement.checkCancelled();
         if (current.failure.isDone()) {
           recover(current);
         } else if (page != null && !writes) {
@@ -100,31 +93,12 @@ final class RunningStatement implements Execution {
     }
   }
 
-  private void open() {
-    opened = true;
-    cancelled.thenRun(statement.history::clear);
-    splitRows =
-        statement.plan.fragments().stream()
-            .flatMap(fragment -> statement.splits(fragment).stream())
-            .mapToLong(Split::rows)
-            .sum();
-    if (statement.usesWorkers() || statement.callsModels()) {
-      StatementLeases.Grant grant =
-          statement.node.cluster().leases().grant(statement.context.id(), fresh);
-      cancelled.thenRun(grant::close);
-    }
-    if (statement.callsModels()) {
-      boolean limited = !statement.plan.limitedSites().isEmpty() || statement.isPaced();
-      long hedges = limited ? Math.ceilDiv(statement.limitSlack, 2) : Long.MAX_VALUE;
-      calls = statement.node.calls().open(statement.context, hedges);
-    }
-  }
-
   /** An attempt that has started or has failed. */
   private Attempt admit() {
-    checkCancelled();
+    statement.checkCancelled();
     if (!opened) {
-      open();
+      opened = true;
+      statement.open();
     }
     Attempt tried = tryAttempt();
     if (tried != null) {
@@ -151,7 +125,7 @@ final class RunningStatement implements Execution {
 
   /** Null if some node had no room. */
   private @Nullable Attempt tryAttempt() {
-    checkCancelled();
+    statement.checkCancelled();
     Attempt tried = new Attempt(statement, Layout.of(statement, awaitWorkers()));
     if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
       return null;
@@ -187,19 +161,15 @@ final class RunningStatement implements Execution {
     Failure failure = lost.failure.join();
     lost.discard();
     // An attempt that bought new answers got somewhere, since the next will not wait for them.
-    long callsNow = calls == null ? 0 : calls.total().calls();
+    long callsNow = statement.callsBySite().values().stream().mapToLong(CallStats::calls).sum();
     losses =
         callsNow > callsAtLastLoss && failure.cause() == Failure.Cause.NODE_LOST ? 1 : losses + 1;
     callsAtLastLoss = callsNow;
-    boolean usedUp = losses > statement.maxLosses() || lost.writesInPieces();
-    if (!failure.retryable() || (usedUp && failure.cause() != Failure.Cause.NODE_LOST)) {
-      throw failure.toException();
+    if (!failure.retryable() || losses > statement.maxLosses()) {
+      throw failure.toFinalException();
     }
-    if (usedUp || (!statement.replayable && lost.wasStarted())) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "%s; the statement could not go on and has changed nothing, so it can be run again"
-              .formatted(failure.message()));
+    if (!statement.replayable && lost.wasStarted()) {
+      throw failure.toRetryableException();
     }
     LOG.warn("query {}: replaying: {}", statement.context.id(), failure.message());
     statement.workers.blame(failure);
@@ -211,13 +181,7 @@ final class RunningStatement implements Execution {
     CompletableFuture.anyOf(
             cancelled, new CompletableFuture<>().completeOnTimeout(null, millis, MILLISECONDS))
         .join();
-    checkCancelled();
-  }
-
-  private void checkCancelled() {
-    if (cancelled.isDone()) {
-      throw cancelled.join();
-    }
+    statement.checkCancelled();
   }
 
   @Override
@@ -228,24 +192,23 @@ final class RunningStatement implements Execution {
   @Override
   public ExecutionStats stats() {
     Attempt current = attempt;
-    StatementCalls books = calls;
-    Tally tally = new Tally(statement.plan, current == null ? List.of() : current.reports());
+    Tally tally = new Tally(statement.plan);
+    if (current != null) {
+      current.reports().forEach(tally::add);
+    }
     return new ExecutionStats(
         queued,
-        finished ? 1 : Math.min(0.99, tally.processedRows() / Math.max(1.0, splitRows)),
+        statement.waitingFor(Optional.empty(), queued),
+        finished ? 1 : Math.min(0.99, tally.processedRows() / Math.max(1.0, statement.splitRows())),
         writes ? tally.writtenRows() : returnedRows,
         current == null || cancelled.isDone() ? 0 : tally.bufferedBytes() + current.resultBytes(),
         tally.rowsByNode(),
-        books == null ? Map.of() : books.bySite(),
+        statement.callsBySite(),
         tally.failedRows());
   }
 
   @Override
   public void close() {
-    cancel(new SqlException(SqlState.QUERY_CANCELED, "the statement was closed"));
-    StatementCalls books = calls;
-    if (books != null && callsClosed.compareAndSet(false, true)) {
-      books.close();
-    }
+    statement.close();
   }
 }

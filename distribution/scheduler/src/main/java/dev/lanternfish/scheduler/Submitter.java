@@ -1,0 +1,16 @@
+package dev.lanternfish.scheduler;
+
+import dev.lanternfish.scheduler.piece.PieceLog;
+import java.util.Optional;
+
+/** The session or job for which a plan runs. */
+@FunctionalInterface
+public interface Submitter {
+  /** Asked at each renewal of the lease. While it is false, the calls pause. Must not block. */
+  boolean isFresh();
+
+  /** Where a job records its finished pieces. */
+  default Optional<PieceLog> pieces() {
+    return Optional.empty();
+  }
+}

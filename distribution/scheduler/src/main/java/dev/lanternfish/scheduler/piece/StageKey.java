@@ -1,0 +1,88 @@
+package dev.lanternfish.scheduler.piece;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.tables.Split;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Names a stage by all that decides its rows, apart from the units that its pieces share out. So a
+ * run finds the pieces of an earlier one exactly when it would compute the same.
+ */
+public final class StageKey {
+  /** Raise it when staged files, or the pages in them, change their form. */
+  private static final int FORMAT = 1;
+
+  /** Leaves out what may change between runs without changing a row. */
+  private static final ObjectMapper ESSENTIALS =
+      Json.MAPPER
+          .copy()
+          .registerModule(
+              new SimpleModule()
+                  .addSerializer(Model.class, as(StageKey::identity))
+                  .addSerializer(ScanSource.Table.class, as(ScanSource::columns))
+                  .addSerializer(WriteTarget.class, as(WriteTarget::columns)));
+
+  private StageKey() {}
+
+  /**
+   * @param shared the staged files that every piece reads, for each input. Their names are unique,
+   *     so pieces that saw different executions of an input never meet.
+   * @param buckets how many the plan's hashed rows are divided into
+   */
+  public static String of(Fragment fragment, List<List<Split>> shared, int buckets) {
+    try {
+      byte[] plan = ESSENTIALS.writeValueAsBytes(fragment);
+      return Hashing.sha256()
+          .hashBytes(Bytes.concat(plan, Json.write(List.of(FORMAT, buckets, shared))))
+          .toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static long unitId(Split split) {
+    return Hashing.sha256().hashBytes(Json.write(split)).asLong();
+  }
+
+  private static Object identity(Model model) {
+    return Arrays.asList(
+        model.remoteName(),
+        model.temperature(),
+        model.parameters(),
+        model.reuseAnswers(),
+        model.cacheGeneration());
+  }
+
+  private static <T> JsonSerializer<T> as(Function<? super T, Object> essence) {
+    return new JsonSerializer<>() {
+      @Override
+      public void serialize(T value, JsonGenerator out, SerializerProvider provider)
+          throws IOException {
+        provider.defaultSerializeValue(essence.apply(value), out);
+      }
+
+      @Override
+      public void serializeWithType(
+          T value, JsonGenerator out, SerializerProvider provider, TypeSerializer type)
+          throws IOException {
+        serialize(value, out, provider);
+      }
+    };
+  }
+}

@@ -1,0 +1,35 @@
+package dev.lanternfish.scheduler.protocol;
+
+import dev.lanternfish.tables.Split;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a task a piece: it has no exchange with another task, reads what earlier stages left in the
+ * store, and names its output in its last report.
+ *
+ * @param inputs one for each RemoteSource, in the order of the fragment's descendants
+ * @param folder where to stage its rows, or null if they come back in the report
+ * @param buckets how many a hashed output is divided into
+ * @param readsAhead whether it first reads the input of its calls to the node's disk
+ * @param after an assignment on the same node that must have started all its rows before this one
+ *     starts any
+ */
+public record PieceSpec(
+    List<Input> inputs,
+    @Nullable String folder,
+    int buckets,
+    boolean readsAhead,
+    @Nullable Long after) {
+
+  /**
+   * Staged rows, in the buckets from {@code firstBucket} up to and including {@code lastBucket}.
+   *
+   * @param splits null if the piece is to ask for them one by one
+   */
+  public record Input(@Nullable List<Split> splits, int firstBucket, int lastBucket) {
+    public static Input allBucketsOf(@Nullable List<Split> splits) {
+      return new Input(splits, 0, Integer.MAX_VALUE);
+    }
+  }
+}

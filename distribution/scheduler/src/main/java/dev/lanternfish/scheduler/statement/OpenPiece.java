@@ -1,0 +1,43 @@
+package dev.lanternfish.scheduler.statement;
+
+import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Unit;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.tables.Split;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A piece that has been dealt and has not ended. Its statement's lock guards it. */
+final class OpenPiece {
+  final Placement placement;
+  final Coverage.Line line;
+  final List<Unit> units = new ArrayList<>();
+  final long startNanos = System.nanoTime();
+
+  /** Of its units, those that its task has not asked for yet. */
+  final ArrayDeque<Split> unsent = new ArrayDeque<>();
+
+  /** Whether it may be given more units. */
+  boolean fed;
+
+  OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
+    this.placement = placement;
+    this.line = line;
+    this.fed = fed;
+  }
+
+  long rows() {
+    return units.stream().mapToLong(Unit::rows).sum();
+  }
+
+  Optional<Report.Task> report() {
+    return placement.report().tasks().stream().findFirst();
+  }
+
+  /** Whether it has started all its rows, and only waits for answers or for the store. */
+  boolean isExhausted() {
+    return report().filter(Report.Task::exhausted).isPresent();
+  }
+}

@@ -1,0 +1,216 @@
+package dev.lanternfish.scheduler.statement;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimap;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Unit;
+import dev.lanternfish.scheduler.protocol.PieceSpec;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.Split;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals one fragment's units to pieces, and decides where the next piece starts. Its statement's
+ * lock guards it.
+ *
+ * <p>A worker has one lane for fresh units and one for lost ones. In a stage that calls models, a
+ * lane holds one piece that asks and the next, which reads ahead. A piece that only waits for its
+ * stragglers has left its lane.
+ */
+final class PieceStage {
+  /** Without calls, rows go fast, and a piece's size is bounded by time so that files are large. */
+  private static final Duration PLAIN_PIECE_AGE = Duration.ofSeconds(20);
+
+  /** With calls, this ends a piece whose filter passes few rows. */
+  private static final Duration LONGEST_READING = Duration.ofSeconds(30);
+
+  /** Pieces shrink towards a stage's end, down to this much of their lane's share of the quota. */
+  private static final double LEAST_PIECE_SECONDS = 2;
+
+  private static final long LEAST_BUCKET_PIECE_ROWS = 20_000;
+  private static final long MOST_BUCKET_PIECE_ROWS = 2_000_000;
+
+  final StageInput input;
+  final Coverage coverage;
+  final List<OpenPiece> open = new ArrayList<>();
+
+  private final Statement statement;
+  private final Breadth breadth;
+  private final boolean calls;
+  private final boolean readsAhead;
+  private final @Nullable String folder;
+  private final long wantedRows;
+
+  /**
+   * @param folder where its pieces stage their rows, or null if they are the result
+   */
+  PieceStage(Statement statement, StageInput input, Coverage coverage, @Nullable String folder) {
+    this.statement = statement;
+    this.input = input;
+    this.coverage = coverage;
+    this.folder = folder;
+    breadth = new Breadth(input.fragment);
+    calls = input.fragment.has(ModelCall.class);
+    readsAhead = calls && input.shape.dealsSplits();
+    wantedRows = folder == null ? Limit.ALL : limitOf(input.fragment.root());
+  }
+
+  private static long limitOf(PlanNode node) {
+    return switch (node) {
+      case Project project -> limitOf(project.input());
+      case Limit limit when limit.offset() == 0 -> limit.count();
+      default -> Limit.ALL;
+    };
+  }
+
+  /** Whether all units are read, or enough for a LIMIT that takes any rows. */
+  boolean isComplete() {
+    return coverage.isComplete()
+        || (wantedRows != Limit.ALL && files().stream().mapToLong(Split::rows).sum() >= wantedRows);
+  }
+
+  List<Split> files() {
+    return coverage.finished().stream().flatMap(piece -> piece.files().stream()).toList();
+  }
+
+  /** Opens the pieces that have both a unit and a lane. The caller starts them. */
+  List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
+    breadth.observe(open.stream().flatMap(piece -> piece.report().stream()).toList());
+    List<OpenPiece> opened = new ArrayList<>();
+    for (Coverage.Line line : Coverage.Line.values()) {
+      if (coverage.peek(line).isEmpty()) {
+        continue;
+      }
+      ListMultimap<Peer, OpenPiece> lanes = ArrayListMultimap.create();
+      open.stream()
+          .filter(piece -> piece.line == line && isInLane(piece))
+          .forEach(piece -> lanes.put(piece.placement.node, piece));
+      Set<Peer> used = new HashSet<>(lanes.keySet());
+      for (Peer node : emptyLanesFirst(nodes, lanes)) {
+        List<OpenPiece> lane = lanes.get(node);
+        if (coverage.peek(line).isPresent()
+            && (used.contains(node) || used.size() < breadth.tasks())
+            && lane.size() < (calls ? 2 : 1)
+            && lane.stream().noneMatch(piece -> piece.fed)) {
+          used.add(node);
+          opened.add(openPiece(node, line, lane, splits));
+        }
+      }
+    }
+    open.addAll(opened);
+    return opened;
+  }
+
+  private static List<Peer> emptyLanesFirst(List<Peer> nodes, Multimap<Peer, OpenPiece> lanes) {
+    return nodes.stream().sorted(Comparator.comparing(lanes::containsKey)).toList();
+  }
+
+  private boolean isInLane(OpenPiece piece) {
+    return !readsAhead || !piece.isExhausted();
+  }
+
+  private OpenPiece openPiece(
+      Peer node, Coverage.Line line, List<OpenPiece> lane, Placement.Splits splits) {
+    List<Unit> first = firstUnits(line);
+    PieceSpec spec =
+        new PieceSpec(
+            input.inputs(first),
+            folder,
+            input.buckets,
+            readsAhead,
+            lane.isEmpty() ? null : lane.getLast().placement.id);
+    boolean alone = input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE;
+    int tasks = input.shape == StageShape.WHOLE ? 1 : Math.min(lanes(), input.units.size());
+    TaskSpec.Size size =
+        Layout.size(
+            input.fragment, tasks, coverage.rows(), alone ? 1 : input.units.size(), input.scanned);
+    OpenPiece piece =
+        new OpenPiece(
+            new Placement(
+                statement,
+                splits,
+                node,
+                List.of(new TaskSpec(input.fragment, size, List.of(), List.of(), spec))),
+            line,
+            input.shape == StageShape.ANY_ROWS);
+    piece.units.addAll(first);
+    piece.unsent.addAll(input.splits(first.getFirst()));
+    return piece;
+  }
+
+  /** One unit, or a run of neighbouring buckets. */
+  private List<Unit> firstUnits(Coverage.Line line) {
+    List<Unit> units = new ArrayList<>(List.of(coverage.take(line)));
+    if (input.shape == StageShape.BUCKETS) {
+      long rows =
+          Math.clamp(coverage.rows() / lanes(), LEAST_BUCKET_PIECE_ROWS, MOST_BUCKET_PIECE_ROWS);
+      while (units.size() * units.getFirst().rows() < rows
+          && coverage
+              .peek(line)
+              .filter(next -> next.position() == units.getLast().position() + 1)
+              .isPresent()) {
+        units.add(coverage.take(line));
+      }
+    }
+    return units;
+  }
+
+  private int lanes() {
+    return Math.clamp(statement.workers.active(), 1, breadth.tasks());
+  }
+
+  @Nullable Split nextSplit(OpenPiece piece, SplitRequest request) {
+    if (piece.unsent.isEmpty()) {
+      piece.fed &=
+          coverage.peek(piece.line).isPresent()
+              && !statement.workers.isDraining(piece.placement.node)
+              && !isRipe(piece, request);
+      if (piece.fed) {
+        piece.units.add(coverage.take(piece.line));
+        piece.unsent.addAll(input.splits(piece.units.getLast()));
+      }
+    }
+    return piece.unsent.poll();
+  }
+
+  private boolean isRipe(OpenPiece piece, SplitRequest request) {
+    Duration age = Duration.ofNanos(System.nanoTime() - piece.startNanos);
+    if (!readsAhead) {
+      return age.compareTo(PLAIN_PIECE_AGE) > 0 && piece.rows() >= SplitRequest.PIECE_ROWS;
+    }
+    // It would take more than half of a lane's share of what is left.
+    boolean nearEnd =
+        2L * lanes() * piece.rows() >= coverage.waitingRows()
+            && request.readRows() >= LEAST_PIECE_SECONDS * breadth.rowsPerSecond() / lanes();
+    return nearEnd
+        || request.readRows() >= SplitRequest.PIECE_ROWS
+        || request.readBytes() >= SplitRequest.PIECE_BYTES
+        || age.compareTo(LONGEST_READING) > 0;
+  }
+
+  /** From 0 to 1, by the rows that have been read and no longer wait for an answer. */
+  double progress() {
+    if (isComplete()) {
+      return 1;
+    }
+    long rows = coverage.coveredRows();
+    for (OpenPiece piece : open) {
+      rows += Math.min(piece.rows(), piece.report().map(Report.Task::processedRows).orElse(0L));
+    }
+    return (double) rows / coverage.rows();
+  }
+}

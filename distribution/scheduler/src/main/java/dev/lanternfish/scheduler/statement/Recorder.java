@@ -1,0 +1,99 @@
+package dev.lanternfish.scheduler.statement;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.scheduler.protocol.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records pieces as they finish, and every few seconds how far the dealing has got, on a thread of
+ * its own, so dealing never waits for the store. While the store fails, the pieces wait here.
+ */
+final class Recorder {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+
+  private final PieceLog log;
+  private final Statement statement;
+  private final Runnable onRecorded;
+  private final Semaphore urgent = new Semaphore(0);
+  private final List<Piece> waiting = new ArrayList<>();
+  private final Map<String, Integer> dealt = new HashMap<>();
+  private boolean dealtMore;
+  private volatile @Nullable String trouble;
+
+  Recorder(PieceLog log, Statement statement, Runnable onRecorded) {
+    this.log = log;
+    this.statement = statement;
+    this.onRecorded = onRecorded;
+    statement.cancelled.thenRun(urgent::release);
+    Thread.ofVirtual().name("record-pieces").start(this::run);
+  }
+
+  synchronized void add(Piece piece) {
+    waiting.add(piece);
+    urgent.release();
+  }
+
+  synchronized void dealt(String stage, int units) {
+    dealtMore |= !Objects.equals(dealt.put(stage, units), units);
+  }
+
+  /** Whether all that a stage has finished would be found by the next run. */
+  synchronized boolean hasRecorded(String stage) {
+    return waiting.stream().noneMatch(piece -> piece.stage().equals(stage));
+  }
+
+  /** Why the last try failed, if it did. */
+  Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
+  }
+
+  private void run() {
+    while (!statement.cancelled.isDone()) {
+      var _ =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              urgent, trouble == null ? INTERVAL : AFTER_FAILURE);
+      urgent.drainPermits();
+      try {
+        record();
+        trouble = null;
+      } catch (RuntimeException e) {
+        SqlException error = SqlException.from(e);
+        if (Failure.passes(error)) {
+          trouble = error.getMessage();
+        } else {
+          statement.cancelled.complete(error);
+        }
+      }
+      onRecorded.run();
+    }
+  }
+
+  private void record() {
+    List<Piece> pieces;
+    Map<String, Integer> counts;
+    synchronized (this) {
+      if (waiting.isEmpty() && !dealtMore) {
+        return;
+      }
+      pieces = List.copyOf(waiting);
+      counts = Map.copyOf(dealt);
+      dealtMore = false;
+    }
+    log.record(pieces, counts);
+    synchronized (this) {
+      waiting.subList(0, pieces.size()).clear();
+    }
+  }
+}

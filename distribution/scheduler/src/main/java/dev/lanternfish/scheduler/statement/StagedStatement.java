@@ -1,0 +1,421 @@
+package dev.lanternfish.scheduler.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.Aggregate;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.TopK;
+import dev.lanternfish.plan.Window;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.scheduler.piece.Unit;
+import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
+import dev.lanternfish.scheduler.task.LimitHistory;
+import dev.lanternfish.scheduler.task.RootTies;
+import dev.lanternfish.tables.Split;
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a plan stage by stage, each in pieces, so that a failure costs only the pieces that are
+ * open. A stage starts once those that it reads are finished and recorded. Without a log to record
+ * them in, the plan must be one stage.
+ */
+final class StagedStatement implements Execution {
+  private static final Logger LOG = LoggerFactory.getLogger(StagedStatement.class);
+
+  private static final long TICK_MILLIS = 100;
+  private static final Duration AFTER_REFUSAL = Duration.ofMillis(250);
+  private static final Duration AFTER_STORE_FAILURE = Duration.ofSeconds(1);
+  private static final Duration NOTABLE_SILENCE = Duration.ofSeconds(3);
+
+  private static final long BUCKET_ROWS = 2_000_000;
+  private static final int LEAST_BUCKETS = 16;
+  private static final int MOST_BUCKETS = 256;
+
+  /** A stage that calls models counts for this many others in the progress. */
+  private static final int CALLING_WEIGHT = 50;
+
+  private final Statement statement;
+  private final @Nullable PieceLog log;
+
+  /** Those whose rows are the result: the root, or what it merely passes on. */
+  private final List<Integer> lastFragments;
+
+  /** Those that run. */
+  private final List<Fragment> fragments;
+
+  private final Map<Integer, PieceStage> stages = new TreeMap<>();
+  private final Map<Peer, Long> restingUntilNanos = new HashMap<>();
+  private final Semaphore news = new Semaphore(0);
+  private @Nullable Recorder recorder;
+  private volatile @Nullable Iterator<byte[]> result;
+  private int buckets;
+  private long lastServedNanos = System.nanoTime();
+  private @Nullable String storeFailure;
+  private boolean refused;
+
+  StagedStatement(Statement statement, @Nullable PieceLog log) {
+    this.statement = statement;
+    this.log = log;
+    List<Fragment> all = statement.plan.fragments();
+    if (statement.plan.root().root() instanceof RemoteSource source
+        && source.mergeKeys().isEmpty()
+        && source.fragments().stream().noneMatch(id -> statement.plan.isShared(all.get(id)))) {
+      lastFragments = source.fragments();
+      fragments = all.subList(0, all.size() - 1);
+    } else {
+      lastFragments = List.of(statement.plan.root().id());
+      fragments = all;
+    }
+    statement.cancelled.thenRunAsync(this::stopPieces, Thread::startVirtualThread);
+  }
+
+  /** Whether a plan is a scan that writes files, which needs no staging and so no log. */
+  static boolean isOneStage(DistributedPlan plan) {
+    Fragment first = plan.fragments().getFirst();
+    return plan.fragments().size() == 2
+        && plan.root().root() instanceof RemoteSource
+        && first.root() instanceof TableWrite
+        && StageShape.of(plan, first) == StageShape.ANY_ROWS;
+  }
+
+  /**
+   * Whether a LIMIT stops any of a plan's calls. Staging them would ask about every row, or read a
+   * whole table for a few.
+   */
+  static boolean stopsCallsEarly(DistributedPlan plan) {
+    return plan.fragments().stream()
+        .flatMap(fragment -> fragment.root().descendants())
+        .anyMatch(
+            node ->
+                node.isPaced()
+                    || (node instanceof ModelCall call && call.limit() != Limit.ALL)
+                    || (node instanceof Limit limit
+                        && limit.count() != Limit.ALL
+                        && streamsFromCall(plan, node)));
+  }
+
+  private static boolean streamsFromCall(DistributedPlan plan, PlanNode node) {
+    return switch (node) {
+      case ModelCall _ -> true;
+      case Sort sort -> sort.presorted() > 0 && streamsFromCall(plan, sort.input());
+      case TopK _, Window _ -> false;
+      case RemoteSource source ->
+          source.fragments().stream()
+              .anyMatch(id -> streamsFromCall(plan, plan.fragments().get(id).root()));
+      case Aggregate _ -> false;
+      default -> node.inputs().stream().anyMatch(input -> streamsFromCall(plan, input));
+    };
+  }
+
+  @Override
+  public void want(long totalRows) {}
+
+  @Override
+  public @Nullable Page nextPage() {
+    try {
+      if (result == null) {
+        result = run();
+      }
+      return result.hasNext() ? PageCodec.decode(Slices.wrappedBuffer(result.next())) : null;
+    } catch (RuntimeException e) {
+      cancel(SqlException.from(e));
+      throw e;
+    }
+  }
+
+  private Iterator<byte[]> run() {
+    statement.checkCancelled();
+    statement.open();
+    buckets =
+        Integer.highestOneBit(
+            Math.clamp(statement.splitRows() / BUCKET_ROWS, LEAST_BUCKETS, MOST_BUCKETS));
+    Recorder started = log == null ? null : new Recorder(log, statement, news::release);
+    synchronized (this) {
+      recorder = started;
+    }
+    while (!advance()) {
+      var _ = Uninterruptibles.tryAcquireUninterruptibly(news, Duration.ofMillis(TICK_MILLIS));
+      news.drainPermits();
+    }
+    close();
+    synchronized (this) {
+      return lastFragments.stream()
+          .flatMap(id -> stage(id).coverage.finished().stream())
+          .flatMap(piece -> piece.pages().stream())
+          .toList()
+          .iterator();
+    }
+  }
+
+  /** Starts the stages and pieces that can start, and says whether all is done. */
+  private synchronized boolean advance() {
+    statement.checkCancelled();
+    boolean done = true;
+    for (Fragment fragment : fragments) {
+      if (!stages.containsKey(fragment.id())
+          && fragment.remoteSources().stream()
+              .flatMap(source -> source.fragments().stream())
+              .allMatch(this::isSettled)) {
+        stages.put(fragment.id(), newStage(fragment));
+      }
+      if (stages.get(fragment.id()) instanceof PieceStage stage && !stage.isComplete()) {
+        stage.openPieces(nodesFor(fragment), this::nextSplit).forEach(piece -> start(stage, piece));
+        if (recorder != null && stage.input.shape.dealsSplits()) {
+          recorder.dealt(stage.input.key, stage.coverage.dealt());
+        }
+      }
+      done &= isSettled(fragment.id());
+    }
+    if (done || statement.workers.active() > 0 || openPieces().findAny().isPresent()) {
+      lastServedNanos = System.nanoTime();
+    } else if (!statement.waitsForWorkers(lastServedNanos)) {
+      throw Statement.noWorker();
+    }
+    return done;
+  }
+
+  /** What a later stage builds on must outlive this run, or its pieces and samples would not. */
+  private boolean isSettled(int fragment) {
+    return stages.get(fragment) instanceof PieceStage stage
+        && stage.isComplete()
+        && (recorder == null || recorder.hasRecorded(stage.input.key));
+  }
+
+  private PieceStage newStage(Fragment fragment) {
+    StageInput input = new StageInput(statement, fragment, id -> stage(id).files(), buckets);
+    Coverage coverage =
+        log == null
+            ? new Coverage(input.units, List.of(), 0)
+            : new Coverage(input.units, log.pieces(input.key), log.dealt(input.key));
+    if (!coverage.finished().isEmpty()) {
+      LOG.info(
+          "query {}: fragment {} keeps {} pieces, with {} of {} rows",
+          statement.context.id(),
+          fragment.id(),
+          coverage.finished().size(),
+          coverage.coveredRows(),
+          coverage.rows());
+    }
+    return new PieceStage(
+        statement,
+        input,
+        coverage,
+        lastFragments.contains(fragment.id()) ? null : requireNonNull(log).folder());
+  }
+
+  private PieceStage stage(int fragment) {
+    return requireNonNull(stages.get(fragment));
+  }
+
+  private Stream<OpenPiece> openPieces() {
+    return stages.values().stream().flatMap(stage -> stage.open.stream());
+  }
+
+  private List<Peer> nodesFor(Fragment fragment) {
+    restingUntilNanos.values().removeIf(until -> System.nanoTime() - until > 0);
+    List<Peer> nodes =
+        fragment.placement() == Fragment.Placement.COORDINATOR
+            ? List.of(statement.node.rpc().self())
+            : statement.workers.usable();
+    return nodes.stream().filter(node -> !restingUntilNanos.containsKey(node)).toList();
+  }
+
+  private void start(PieceStage stage, OpenPiece piece) {
+    Placement placement = piece.placement;
+    RootTies ties = new RootTies(statement.rows, null, Demand.all(), LimitHistory.none());
+    CompletableFuture.completedFuture(ties)
+        .thenComposeAsync(placement::prepare, Thread::startVirtualThread)
+        .whenCompleteAsync(
+            (admitted, thrown) -> onPrepared(stage, piece, admitted, thrown),
+            Thread::startVirtualThread);
+  }
+
+  private synchronized void onPrepared(
+      PieceStage stage, OpenPiece piece, @Nullable Boolean admitted, @Nullable Throwable thrown) {
+    Placement placement = piece.placement;
+    boolean wanted = stage.open.contains(piece) && !statement.cancelled.isDone();
+    refused = Boolean.FALSE.equals(admitted);
+    if (wanted && Boolean.TRUE.equals(admitted)) {
+      placement
+          .ended()
+          .thenAcceptAsync(report -> onEnded(stage, piece, report), Thread::startVirtualThread);
+      placement.start();
+      return;
+    }
+    placement.stop();
+    if (stage.open.remove(piece)) {
+      stage.coverage.giveBack(piece.units, piece.line);
+      rest(placement.node, AFTER_REFUSAL);
+      if (thrown != null) {
+        Failure failure = Failure.of(thrown, placement.node);
+        if (failure.retryable()) {
+          statement.workers.blame(failure);
+        } else {
+          cancel(failure.toException());
+        }
+      }
+    }
+    news.release();
+  }
+
+  private synchronized @Nullable Split nextSplit(Placement placement, SplitRequest request) {
+    PieceStage stage = stage(request.fragment());
+    // Never "no more splits": a piece that was given up must not look finished.
+    OpenPiece piece =
+        stage.open.stream()
+            .filter(each -> each.placement == placement)
+            .findAny()
+            .orElseThrow(() -> new PeerLostException(placement.node, "its tasks were given up"));
+    Split split = stage.nextSplit(piece, request);
+    if (split == null) {
+      news.release();
+    }
+    return split;
+  }
+
+  private synchronized void onEnded(PieceStage stage, OpenPiece piece, Report report) {
+    if (statement.cancelled.isDone() || !stage.open.remove(piece)) {
+      return;
+    }
+    if (report.failure() instanceof Failure failure) {
+      stage.coverage.giveBack(piece.units, Coverage.Line.LOST);
+      onLost(stage, piece, failure);
+    } else {
+      onFinished(stage, piece, report.tasks().getFirst());
+    }
+    news.release();
+  }
+
+  private void onFinished(PieceStage stage, OpenPiece open, Report.Task task) {
+    Piece piece =
+        new Piece(
+            stage.input.key,
+            open.units.stream().map(Unit::id).toList(),
+            log == null ? 0 : log.resumes(),
+            task.files(),
+            task.pages(),
+            task.rowsByNode(),
+            task.writtenRows(),
+            task.failedRows());
+    stage.coverage.finish(piece);
+    storeFailure = null;
+    if (recorder != null) {
+      recorder.add(piece);
+    }
+    if (stage.isComplete()) {
+      stage.open.forEach(spare -> spare.placement.stop());
+      stage.open.clear();
+    }
+  }
+
+  private void onLost(PieceStage stage, OpenPiece piece, Failure failure) {
+    boolean awaited = statement.context.job() && failure.cause().passes();
+    if (!failure.retryable()
+        || (!awaited && stage.coverage.blame(piece.units) > statement.maxLosses())) {
+      cancel(failure.toFinalException());
+      return;
+    }
+    LOG.warn(
+        "query {}: redoing a piece of {}: {}",
+        statement.context.id(),
+        piece.placement.node,
+        failure.message());
+    if (awaited) {
+      // Most likely every worker has the same trouble, so none is shunned for long.
+      storeFailure = failure.message();
+      rest(failure.node(), AFTER_STORE_FAILURE);
+    } else {
+      statement.workers.blame(failure);
+      rest(piece.placement.node, AFTER_REFUSAL);
+    }
+  }
+
+  private void rest(Peer node, Duration time) {
+    restingUntilNanos.put(node, System.nanoTime() + time.toNanos());
+  }
+
+  private synchronized void stopPieces() {
+    openPieces().forEach(piece -> piece.placement.stop());
+    news.release();
+  }
+
+  @Override
+  public void cancel(SqlException reason) {
+    statement.cancelled.complete(reason);
+  }
+
+  @Override
+  public synchronized ExecutionStats stats() {
+    Tally tally = new Tally(statement.plan);
+    double progress = 0;
+    double weights = 0;
+    for (Fragment fragment : fragments) {
+      int weight = fragment.has(ModelCall.class) ? CALLING_WEIGHT : 1;
+      weights += weight;
+      if (stages.get(fragment.id()) instanceof PieceStage stage) {
+        progress += weight * stage.progress();
+        stage.coverage.finished().forEach(piece -> tally.add(fragment.id(), piece));
+        stage.open.forEach(piece -> tally.add(piece.placement.report()));
+      }
+    }
+    boolean queued = refused && openPieces().allMatch(piece -> piece.report().isEmpty());
+    return new ExecutionStats(
+        queued,
+        statement.waitingFor(storeTrouble(), queued),
+        result != null ? 1 : Math.min(0.99, progress / weights),
+        tally.writtenRows(),
+        statement.cancelled.isDone() ? 0 : tally.bufferedBytes(),
+        tally.rowsByNode(),
+        statement.callsBySite(),
+        tally.failedRows());
+  }
+
+  private Optional<String> storeTrouble() {
+    boolean silent =
+        Stream.concat(
+                openPieces().map(piece -> piece.placement.report().storeSilence()),
+                Stream.of(statement.node.storage().storeSilence()))
+            .anyMatch(silence -> silence.compareTo(NOTABLE_SILENCE) > 0);
+    return Optional.ofNullable(storeFailure)
+        .or(() -> recorder == null ? Optional.empty() : recorder.trouble())
+        .or(() -> Optional.of("it does not answer").filter(_ -> silent));
+  }
+
+  @Override
+  public void close() {
+    statement.close();
+  }
+}

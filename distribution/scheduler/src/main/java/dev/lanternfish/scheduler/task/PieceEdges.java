@@ -1,0 +1,210 @@
+package dev.lanternfish.scheduler.task;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.lanternfish.exec.Futures;
+import dev.lanternfish.exec.exchange.ExchangeSink;
+import dev.lanternfish.exec.exchange.ExchangeSource;
+import dev.lanternfish.exec.exchange.HashSink;
+import dev.lanternfish.exec.pipeline.OperatorPlanner;
+import dev.lanternfish.exec.pipeline.Pipeline;
+import dev.lanternfish.exec.pipeline.TaskPlanner;
+import dev.lanternfish.exec.stream.Transform;
+import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Sort;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.exchange.StagedReader;
+import dev.lanternfish.scheduler.exchange.StagedWriter;
+import dev.lanternfish.scheduler.protocol.PieceSpec;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.Split;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the operators through which a piece reads staged rows, reads ahead, and leaves its rows.
+ */
+final class PieceEdges implements OperatorPlanner, AutoCloseable {
+  private static final long SINK_BYTES = 2 << 20;
+
+  private final TaskSpec spec;
+  private final PieceSpec piece;
+  private final Site site;
+  private final TaskEdges edges;
+  private final ReadAhead readAhead;
+  private final boolean readsAhead;
+  private final KeptPages keptOutput = new KeptPages();
+
+  /** By identity, since a fragment may read a shared one twice. */
+  private final Map<PlanNode, PieceSpec.Input> inputs = new IdentityHashMap<>();
+
+  /** The input of the first calls, while it is not being planned. */
+  private @Nullable PlanNode beforeCalls;
+
+  private volatile @Nullable StagedWriter writer;
+
+  PieceEdges(TaskSpec spec, PieceSpec piece, Site site, TaskEdges edges) {
+    this.spec = spec;
+    this.piece = piece;
+    this.site = site;
+    this.edges = edges;
+    readAhead = new ReadAhead(site.node().spillDirectory(), site.turn());
+    List<RemoteSource> sources = spec.fragment().remoteSources();
+    for (int i = 0; i < sources.size(); i++) {
+      inputs.put(sources.get(i), piece.inputs().get(i));
+    }
+    for (PlanNode node = spec.fragment().root();
+        piece.readsAhead() && !node.inputs().isEmpty();
+        node = node.inputs().getFirst()) {
+      beforeCalls = node instanceof ModelCall call ? call.input() : beforeCalls;
+    }
+    readsAhead = beforeCalls != null;
+    edges.requests =
+        () ->
+            new TaskMethods.SplitRequest(
+                site.assignment().id(),
+                spec.fragment().id(),
+                readAhead.addedRows(),
+                readAhead.addedBytes());
+  }
+
+  @Override
+  public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
+    if (node == beforeCalls) {
+      beforeCalls = null;
+      Pipeline rows = planner.plan(node);
+      beforeCalls = node;
+      readAhead.expectWriters(rows.drivers());
+      planner.end(rows.then(_ -> new ExchangeSink.ToAll(List.of(readAhead))));
+      return Optional.of(new Pipeline(1).then(_ -> new ExchangeSource(readAhead)));
+    }
+    if (node instanceof TableWrite write && piece.readsAhead()) {
+      return Optional.of(writeBehind(write, planner));
+    }
+    if (node instanceof RemoteSource source && !source.mergeKeys().isEmpty()) {
+      // A merge would hold a page of each of thousands of files, where a sort can spill.
+      RemoteSource unsorted = new RemoteSource(source.fragments(), source.types(), List.of());
+      inputs.put(unsorted, inputs.get(source));
+      return Optional.of(planner.plan(new Sort(unsorted, source.mergeKeys())));
+    }
+    Transform transform = Transform.of(node);
+    return transform.input() instanceof RemoteSource source
+            && source.mergeKeys().isEmpty()
+            && !transform.mayInflate()
+        ? Optional.of(read(requireNonNull(inputs.get(source)), node, transform, planner))
+        : Optional.empty();
+  }
+
+  private Pipeline read(
+      PieceSpec.Input input, PlanNode node, Transform transform, TaskPlanner planner) {
+    Supplier<CompletableFuture<TaskMethods.NextSplit>> splits = edges::nextSplit;
+    if (input.splits() != null) {
+      Queue<Split> given = new ConcurrentLinkedQueue<>(input.splits());
+      splits = () -> completedFuture(new TaskMethods.NextSplit(given.poll()));
+    }
+    // Only the rows of a single task can have an order.
+    boolean ordered = spec.fragment().placement() != Fragment.Placement.WORKERS;
+    int readers = input.splits() == null ? spec.size().scanDrivers() : input.splits().size();
+    return edges.read(
+        ordered ? 1 : Math.clamp(readers, 1, planner.drivers()),
+        StagedReader.MEMORY_BYTES,
+        splits,
+        split -> new StagedReader(site.node().storage().store(), split, input),
+        transform,
+        node);
+  }
+
+  private Pipeline writeBehind(TableWrite write, TaskPlanner planner) {
+    return planner
+        .plan(write.input())
+        .then(
+            context ->
+                new WriteBehind(
+                    context.newSpillFile(),
+                    () ->
+                        new WriteOperator(
+                            site.node().storage().sink(write.target()),
+                            context.memory(),
+                            new LongAdder()),
+                    edges.writtenRows));
+  }
+
+  /** Ends the fragment's last pipeline with the operator that stages or keeps its rows. */
+  Pipeline send(Pipeline rows) {
+    if (piece.folder() == null) {
+      return rows.then(_ -> new ExchangeSink.ToAll(List.of(keptOutput)));
+    }
+    Partitioning output = spec.fragment().output();
+    boolean hashed = output.kind() == Partitioning.Kind.HASH;
+    StagedWriter staged =
+        new StagedWriter(
+            site.node().storage().store(),
+            piece.folder(),
+            site.node().spillDirectory(),
+            hashed ? piece.buckets() : 1,
+            rows.drivers());
+    writer = staged;
+    return rows.then(
+        SINK_BYTES,
+        context ->
+            hashed
+                ? new HashSink(
+                    staged.buckets(),
+                    spec.fragment().root().types(),
+                    output.columns(),
+                    HashSink.Level.TASKS,
+                    context.memory())
+                : new ExchangeSink.ToAll(staged.buckets()));
+  }
+
+  /** Completes once the piece is whole and its rows are in the store. */
+  CompletableFuture<Void> stored(CompletableFuture<Void> driversDone) {
+    CompletableFuture<Void> whole =
+        driversDone.thenRun(
+            () -> {
+              if (readAhead.wasCutShort()) {
+                throw new PeerLostException(site.node().rpc().self(), "it is stopping");
+              }
+            });
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    Futures.allOrFirstFailure(
+        writer instanceof StagedWriter staged ? List.of(whole, staged.stored()) : List.of(whole),
+        stored);
+    return stored;
+  }
+
+  Optional<ReadAhead> readAhead() {
+    return readsAhead ? Optional.of(readAhead) : Optional.empty();
+  }
+
+  List<byte[]> pages() {
+    return keptOutput.pages();
+  }
+
+  List<Split> files() {
+    return writer instanceof StagedWriter staged ? staged.files() : List.of();
+  }
+
+  @Override
+  public void close() {
+    readAhead.close();
+    if (writer instanceof StagedWriter staged) {
+      staged.close();
+    }
+  }
+}

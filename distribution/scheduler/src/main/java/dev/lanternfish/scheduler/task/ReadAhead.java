@@ -1,0 +1,153 @@
+package dev.lanternfish.scheduler.task;
+
+import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
+
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.exec.Signal;
+import dev.lanternfish.exec.exchange.Inlet;
+import dev.lanternfish.exec.exchange.Outlet;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of a piece's calls, on the node's disk. A piece reads it while the one before is still
+ * asking, so the calls go on for a minute or more while the store does not answer.
+ */
+final class ReadAhead implements Inlet, Outlet, AutoCloseable {
+  /** Twice what ends a piece, so only a split or a join that gives very many rows meets it. */
+  private static final long MAX_BYTES = 2 * TaskMethods.SplitRequest.PIECE_BYTES;
+
+  private final Spool disk;
+  private final CompletableFuture<?> turn;
+  private final ArrayDeque<Spool.Entry> pages = new ArrayDeque<>();
+  private final Signal changed = new Signal();
+  private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
+  private int writers = 1;
+  private long heldBytes;
+  private long addedBytes;
+  private long addedRows;
+  private long takenRows;
+  private boolean cutShort;
+
+  /**
+   * @param turn no row leaves before it completes
+   */
+  ReadAhead(Path directory, CompletableFuture<?> turn) {
+    this.disk = new Spool(directory);
+    this.turn = turn;
+    turn.whenComplete((_, _) -> changed.fire());
+  }
+
+  synchronized void expectWriters(int count) {
+    writers = count;
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> room() {
+    return heldBytes >= MAX_BYTES ? changed.next() : NOT_BLOCKED;
+  }
+
+  @Override
+  public void add(Page page) {
+    Spool.Entry entry = disk.add(PageCodec.encode(page));
+    synchronized (this) {
+      pages.add(entry);
+      heldBytes += entry.length();
+      addedBytes += entry.length();
+      addedRows += page.getPositionCount();
+    }
+    changed.fire();
+  }
+
+  @Override
+  public void finishWriter() {
+    synchronized (this) {
+      writers--;
+    }
+    announce();
+  }
+
+  @Override
+  public synchronized boolean isAbandoned() {
+    return cutShort;
+  }
+
+  @Override
+  public @Nullable Page poll() {
+    Page page;
+    synchronized (this) {
+      if (cutShort || !turn.isDone() || pages.isEmpty()) {
+        return null;
+      }
+      Spool.Entry entry = pages.remove();
+      page = PageCodec.decode(Slices.wrappedBuffer(entry.read()));
+      entry.release();
+      heldBytes -= entry.length();
+      takenRows += page.getPositionCount();
+    }
+    announce();
+    return page;
+  }
+
+  private void announce() {
+    if (isDrained()) {
+      exhausted.complete(null);
+    }
+    changed.fire();
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> ready() {
+    CompletableFuture<?> next = changed.next();
+    return isDrained() || (turn.isDone() && !pages.isEmpty()) ? NOT_BLOCKED : next;
+  }
+
+  @Override
+  public synchronized boolean isDrained() {
+    return cutShort || (pages.isEmpty() && writers == 0);
+  }
+
+  @Override
+  public void finishReader() {}
+
+  /** Ends the rows here, unless all have left. */
+  void cutShort() {
+    synchronized (this) {
+      cutShort |= !isDrained();
+    }
+    announce();
+  }
+
+  synchronized boolean wasCutShort() {
+    return cutShort;
+  }
+
+  /** Completes once every row has left, or the task has ended. */
+  CompletableFuture<Void> exhausted() {
+    return exhausted;
+  }
+
+  synchronized long addedRows() {
+    return addedRows;
+  }
+
+  synchronized long addedBytes() {
+    return addedBytes;
+  }
+
+  synchronized long heldRows() {
+    return addedRows - takenRows;
+  }
+
+  @Override
+  public void close() {
+    exhausted.complete(null);
+    disk.close();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.lanternfish.planner.physical;
+
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Fragment.Placement;
+import dev.lanternfish.plan.Inflation;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.cost.Estimate;
+import dev.lanternfish.planner.cost.Estimator;
+import java.util.Optional;
+
+/**
+ * Brings rows to calls that ask about all of them, so that many workers can ask. A job stages each
+ * exchange in the store, so one below its calls also lets it ask in pieces, about rows that keep
+ * their places when it is resumed.
+ */
+record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean job) {
+  /** One task asks about fewer rows and bytes than these as fast as several would. */
+  private static final double FEW_ROWS = 10_000;
+
+  private static final double FEW_BYTES = 16 << 20;
+
+  /** A job can redo no less than a split. */
+  private static final double MOST_JOB_SPLIT_ROWS = 400_000;
+
+  /** As many as ask at first. */
+  private static final int ASKING_WORKERS = 8;
+
+  Flow calls(Rel.Calls calls, Flow input, CallPlanner planner) {
+    if (input.node().isPaced() || (input.ordered() && !job)) {
+      return planner.calls(calls, input);
+    }
+    if (input.ordered()) {
+      return inOrder(planner.calls(calls, inOrder(input)));
+    }
+    return planner.calls(
+        calls,
+        needsSpreading(calls, input)
+            ? flows.send(input, Partitioning.SPREAD, Placement.WORKERS)
+            : input);
+  }
+
+  private Flow inOrder(Flow input) {
+    return flows.send(input, Partitioning.GATHER, Placement.SINGLE).withOrder(true);
+  }
+
+  private boolean needsSpreading(Rel.Calls calls, Flow input) {
+    Estimate rows = estimator.of(calls.input());
+    if (!input.isDistributed()) {
+      return job || rows.rows() > FEW_ROWS;
+    }
+    Optional<Scan> scan = streamedScan(input.node());
+    if (scan.isEmpty()) {
+      return job;
+    }
+    // A sample is found again by its row's place in a file, which an exchange gives only in a job.
+    if (takesSamples(calls) && (!job || !keepsPlaces(input.node()))) {
+      return job;
+    }
+    double bytes = rows.bytes(input.columns());
+    if (rows.rows() <= FEW_ROWS && bytes <= FEW_BYTES) {
+      return false;
+    }
+    double share = estimator.largestSplitShare(scan.get());
+    boolean uneven =
+        share * Math.min(workers, ASKING_WORKERS) > 1.5
+            && (share * rows.rows() > FEW_ROWS || share * bytes > FEW_BYTES);
+    return uneven || (job && share * rows.rows() > MOST_JOB_SPLIT_ROWS);
+  }
+
+  /** The scan whose rows reach a node one by one, past any joins with small sides. */
+  private static Optional<Scan> streamedScan(PlanNode node) {
+    return node instanceof Scan scan
+        ? Optional.of(scan)
+        : node.inputs().stream().findFirst().flatMap(CallInputs::streamedScan);
+  }
+
+  private static boolean takesSamples(Rel.Calls calls) {
+    return calls.steps().stream()
+        .flatMap(step -> step.calls().stream())
+        .anyMatch(call -> !call.site().model().reuseAnswers());
+  }
+
+  /** Whether the scan's own operator puts out the node's rows, and so can number them. */
+  private static boolean keepsPlaces(PlanNode node) {
+    PlanNode below =
+        node instanceof Project project
+                && project.expressions().stream().noneMatch(Inflation::isPossible)
+            ? project.input()
+            : node;
+    return below instanceof Scan
+        || (below instanceof Filter filter
+            && !Inflation.isPossible(filter.condition())
+            && filter.input() instanceof Scan);
+  }
+}

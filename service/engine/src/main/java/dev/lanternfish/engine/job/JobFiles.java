@@ -1,0 +1,151 @@
+package dev.lanternfish.engine.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.activity.Failure;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Tables;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a job keeps in the store until it commits or is dropped: its pieces and staged rows. */
+final class JobFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(JobFiles.class);
+  private static final String ROOT = "jobs/";
+  private static final Pattern KEY = Pattern.compile(ROOT + "(\\d{8}_\\d{6}_[0-9a-f]{12})/[^/]+");
+
+  /**
+   * The catalog's part, under the job's name.
+   *
+   * @param resumes how often RESUME JOB has run it again
+   * @param segments those of its {@link PieceLog}
+   */
+  record Entry(int resumes, List<String> segments) {
+    static final Keyspace<Entry> KEYSPACE = Keyspace.of("job-pieces", Entry.class);
+
+    static Entry of(Draft catalog, String job) {
+      return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of()));
+    }
+  }
+
+  private final Catalog catalog;
+  private final ObjectStore store;
+  private final JobEntry job;
+  private final Supplier<PieceLog> pieces = Suppliers.memoize(this::openLog);
+
+  /**
+   * @param job as it stood when the run got it
+   */
+  JobFiles(Services services, JobEntry job) {
+    this.catalog = services.catalog();
+    this.store = services.storage().store();
+    this.job = job;
+  }
+
+  private static String folder(JobEntry job) {
+    return ROOT + job.queryId() + "/";
+  }
+
+  /** Blocks the first time. */
+  PieceLog pieces() {
+    return pieces.get();
+  }
+
+  private PieceLog openLog() {
+    Entry entry = Entry.of(new Draft(catalog.cached()), job.name());
+    return new PieceLog(store, folder(job), entry.resumes(), entry.segments(), this::link);
+  }
+
+  private void link(List<String> segments) {
+    Edit link =
+        latest -> {
+          job.requireHeld(latest);
+          int resumes = Entry.of(latest, job.name()).resumes();
+          latest.put(Entry.KEYSPACE, job.name(), new Entry(resumes, segments));
+        };
+    catalog.commit(link::changeOf);
+  }
+
+  /** What the first run to store anything under the name stored. */
+  byte[] once(String name, Supplier<byte[]> make) {
+    String key = folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
+    if (store.stat(key).isEmpty()) {
+      store.putIfAbsent(key, Sealed.write(make.get()));
+    }
+    return Sealed.read(store.require(key, () -> store.get(key)), byte[].class, store.uri(key));
+  }
+
+  /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */
+  static void resume(Draft catalog, JobEntry job) {
+    Entry entry = Entry.of(catalog, job.name());
+    boolean damaged =
+        job.failure() instanceof Failure failure
+            && (failure.state() == SqlState.DATA_CORRUPTED
+                || failure.state() == SqlState.UNDEFINED_FILE)
+            && failure.message().contains(folder(job));
+    catalog.put(
+        Entry.KEYSPACE,
+        job.name(),
+        new Entry(entry.resumes() + 1, damaged ? List.of() : entry.segments()));
+  }
+
+  /** A part of the commit or of DROP JOB. */
+  static void release(Draft catalog, String job) {
+    if (catalog.contains(Entry.KEYSPACE, job)) {
+      catalog.remove(Entry.KEYSPACE, job);
+    }
+    catalog.add(Tables.unpin(job));
+  }
+
+  /** Frees the space of a job that has been released, without waiting. */
+  static void deleteSoon(Services services, JobEntry job) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            deleteUnused(services, folder(job));
+          } catch (SqlException e) {
+            LOG.warn("Left the files of job {} for later: {}", job.name(), e.getMessage());
+          }
+        });
+  }
+
+  /** Deletes what jobs that can no longer run have left behind. */
+  static void deleteUnused(Services services) {
+    deleteUnused(services, ROOT);
+  }
+
+  private static void deleteUnused(Services services, String prefix) {
+    ObjectStore store = services.storage().store();
+    // Listed first, since a job is in the catalog before it writes anything.
+    List<String> keys = store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
+    Set<String> unfinished =
+        new Draft(services.catalog().snapshot())
+            .list(JobEntry.KEYSPACE).stream()
+                .filter(job -> job.state() != JobEntry.State.COMMITTED)
+                .map(JobEntry::queryId)
+                .collect(Collectors.toSet());
+    for (String key : keys) {
+      Matcher ours = KEY.matcher(key);
+      if (ours.matches() && !unfinished.contains(ours.group(1))) {
+        store.delete(key);
+      }
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.lanternfish.acceptance.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.Traffic;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a job has finished stays finished, whatever its plan and whatever happens next. */
+@Timeout(300)
+class DurableJobsTest {
+  private static final int FILES = 12;
+  private static final int ROWS = 1800;
+
+  /** Stamps each row when its answer has come, which shows whether it was done again later. */
+  private static final String STAMPED = "$ask || '|' || clock_timestamp()";
+
+  private static final String SELECT = "SELECT id, " + STAMPED + " AS answer FROM ";
+  private static final String CREATE = "CREATE TABLE $job AS " + SELECT;
+  private static final String UPDATE = "UPDATE $job SET answer = " + STAMPED;
+
+  private static final Map<String, String> PLANS =
+      Map.of(
+          "small_join",
+          CREATE + "tickets JOIN (SELECT n FROM tens WHERE random() < 2) s ON n = id % 10",
+          "large_join",
+          CREATE
+              + "tickets JOIN (SELECT id AS n FROM tickets) s ON n = id FULL JOIN tens t ON t.n + 1 = id",
+          "grouped",
+          CREATE + "(SELECT id, min(body) AS body FROM tickets GROUP BY id) g",
+          "numbered",
+          CREATE + "(SELECT row_number() OVER (ORDER BY id) AS id, body FROM tickets) w",
+          "first_rows",
+          CREATE + "(SELECT * FROM tickets ORDER BY id LIMIT 5000) f",
+          "regrouped",
+          "CREATE TABLE $job AS SELECT id, min(answer) AS answer FROM ("
+              + SELECT
+              + "tickets) a GROUP BY id",
+          "updated",
+          UPDATE,
+          "merged",
+          "MERGE INTO $job m USING (SELECT id AS n FROM tickets) t ON m.id = n WHEN MATCHED THEN "
+              + UPDATE.replace("$job ", ""));
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  private static final Rig rig = new Rig(cluster);
+
+  @AutoClose private Sql sql;
+
+  @BeforeAll
+  static void load() throws Exception {
+    rig.createTickets("tickets", FILES, ROWS / FILES);
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE TABLE tens AS SELECT * FROM generate_series(0, 9) AS n");
+    }
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", false));
+    sql = cluster.connect();
+    sql.run("SET model_hedging = off");
+  }
+
+  /** Each job has a quota of its own, and a model whose every call is a sample. */
+  private void define(String job, String statement) throws Exception {
+    sql.run(
+        "CREATE GATEWAY %s WITH (url = '%s', requests_per_second = 200, http = '2')"
+            .formatted(job, cluster.gateway().url()));
+    sql.run(
+        "CREATE MODEL %1$s WITH (gateway = '%1$s', kind = 'chat', name = 'quill-small', temperature = 1)"
+            .formatted(job));
+    if (!statement.startsWith("CREATE")) {
+      rig.createTickets(job, FILES, ROWS / FILES);
+      sql.run("ALTER TABLE %s ADD COLUMN answer text".formatted(job));
+    }
+  }
+
+  private void submit(String job, String statement) throws SQLException {
+    sql.run(
+        ("SUBMIT JOB $job AS " + statement)
+            .replace("$ask", "ai_summarize('[tag:$job] ' || body, model => '$job')")
+            .replace("$job", job));
+  }
+
+  private static Traffic traffic(String job) {
+    return cluster.gateway().stats().tag(job);
+  }
+
+  /** Stalls the gateway once each job has had a piece with answers recorded. */
+  private String stallPartWay(Set<String> jobs) throws Exception {
+    Map<String, Set<String>> before = new HashMap<>();
+    Set<String> waiting = new HashSet<>(jobs);
+    Rig.eventually()
+        .until(
+            () -> {
+              for (String job : List.copyOf(waiting)) {
+                if (traffic(job).arrivals > 0) {
+                  Set<String> now = linkedSegments(job);
+                  if (!before.computeIfAbsent(job, _ -> now).containsAll(now)
+                      || traffic(job).answered >= ROWS) {
+                    waiting.remove(job);
+                  }
+                }
+              }
+              return waiting.isEmpty();
+            });
+    cluster.gateway().configure(Map.of("stalled", true));
+    return sql.rows("SELECT clock_timestamp()").getFirst().getFirst();
+  }
+
+  private Set<String> linkedSegments(String job) throws Exception {
+    String id =
+        sql.rows("SELECT query_id FROM system.jobs WHERE name = '" + job + "'")
+            .getFirst()
+            .getFirst();
+    Set<String> segments = new HashSet<>();
+    try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"))) {
+      String links = new Catalog(store).snapshot().get("job-pieces/" + job, Map.class).toString();
+      for (ObjectStore.Listed file : store.list("jobs/" + id + "/pieces-")) {
+        if (links.contains(file.key())
+            && store
+                .get(file.key())
+                .filter(json -> new String(json, UTF_8).contains("units"))
+                .isPresent()) {
+          segments.add(file.key());
+        }
+      }
+    }
+    return segments;
+  }
+
+  private void assertCommitted(String job, int rows) throws SQLException {
+    cluster.gateway().configure(Map.of("stalled", false));
+    assertThat(sql.rows("WAIT FOR JOB " + job))
+        .containsExactly(List.of(job, "committed", "" + rows));
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM " + job))
+        .as(job)
+        .containsExactly(List.of("" + rows, "" + rows));
+    assertThat(
+            sql.rows(
+                "SELECT body, split_part(answer, '|', 1) FROM tickets JOIN (SELECT id, answer FROM %s) j USING (id)"
+                    .formatted(job)))
+        .allSatisfy(
+            row ->
+                assertThat(row.get(1))
+                    .isEqualTo(Answers.to("[tag:" + job + "] " + row.get(0)).text()));
+  }
+
+  private long rowsStampedBefore(String job, String time) throws SQLException {
+    return (long)
+        sql.number(
+            "SELECT count(*) FROM %s WHERE split_part(answer, '|', 2)::timestamptz < '%s'"
+                .formatted(job, time));
+  }
+
+  @Test
+  void everyPlanKeepsItsPiecesAndSamplesWhenAllNodesAreKilled() throws Exception {
+    for (Map.Entry<String, String> plan : PLANS.entrySet()) {
+      define(plan.getKey(), plan.getValue());
+    }
+    for (Map.Entry<String, String> plan : PLANS.entrySet()) {
+      submit(plan.getKey(), plan.getValue());
+    }
+    String stalled = stallPartWay(PLANS.keySet());
+    Rig.settled(() -> cluster.gateway().stats().answered);
+    cluster.nodes().kill();
+    cluster.nodes().up();
+    connect();
+
+    for (String job : PLANS.keySet()) {
+      assertCommitted(job, ROWS);
+      assertThat(rowsStampedBefore(job, stalled)).as(job).isPositive();
+      assertThat(traffic(job).answered).as(job).isLessThan(ROWS * 11L / 10);
+    }
+    Rig.eventually()
+        .until(
+            () -> {
+              try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"))) {
+                return store.list("jobs/").isEmpty();
+              }
+            });
+  }
+}
