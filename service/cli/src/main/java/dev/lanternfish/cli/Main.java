@@ -25,6 +25,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       AdminPasswordCommand.class,
+      ResetAdminPasswordCommand.class,
       FakeModelCommand.class,
       TicketsCommand.class,
       PackageCommand.class

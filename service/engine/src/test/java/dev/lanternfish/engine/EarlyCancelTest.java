@@ -2,6 +2,7 @@ package dev.lanternfish.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.ModelCalls;
@@ -147,6 +148,16 @@ class EarlyCancelTest {
     cancel();
     session.bind("", "", List.of(), List.of());
     assertThatThrownBy(() -> session.execute("", 0)).hasMessage("the statement ran");
+  }
+
+  @Test
+  void notTheStatementThatIsSentAfterALateCancel() {
+    Thread canceller = Thread.ofPlatform().start(this::cancel);
+    while (canceller.isAlive() && canceller.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    duringRead = () -> Uninterruptibles.joinUninterruptibly(canceller);
+    assertThat(catchThrowable(() -> session.prepare("", INSERT, List.of()))).isNull();
   }
 
   @Test

@@ -68,6 +68,7 @@ public final class PgServer implements AutoCloseable {
 
   public void serve(Backend backend) {
     Thread.ofVirtual().name("pgwire-accept").start(() -> acceptAll(backend));
+    Thread.ofVirtual().name("pgwire-silent-peers").start(this::dropSilentPeers);
   }
 
   @Override
@@ -92,6 +93,21 @@ public final class PgServer implements AutoCloseable {
           Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY);
         }
       }
+    }
+  }
+
+  private void dropSilentPeers() {
+    var silent = new SilentPeers(port());
+    while (!listener.isClosed()) {
+      try {
+        Set<InetSocketAddress> gone = silent.poll();
+        sockets.stream()
+            .filter(socket -> gone.contains((InetSocketAddress) socket.getRemoteSocketAddress()))
+            .forEach(PgServer::closeQuietly);
+      } catch (IOException e) {
+        LOG.warn("Cannot look for vanished SQL clients: {}", e.toString());
+      }
+      Uninterruptibles.sleepUninterruptibly(SilentPeers.POLL);
     }
   }
 
@@ -123,7 +139,7 @@ public final class PgServer implements AutoCloseable {
   private static void configure(Socket socket) throws IOException {
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 10);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 5);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 5);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 4);
   }

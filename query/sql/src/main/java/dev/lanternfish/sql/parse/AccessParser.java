@@ -32,6 +32,27 @@ final class AccessParser {
     if (tokens.at("grant") || tokens.at("revoke")) {
       return Optional.of(grantOrRevoke(tokens.next().is("grant")));
     }
+    if (tokens.accept("alter", "default", "privileges")) {
+      return Optional.of(defaultPrivileges());
+    }
+    if (tokens.accept("reassign", "owned", "by")) {
+      List<String> roles = tokens.list(this::grantee);
+      tokens.expect("to");
+      return Optional.of(new AccessStatement.ReassignOwned(roles, grantee()));
+    }
+    if (tokens.accept("drop", "owned", "by")) {
+      List<String> roles = tokens.list(this::grantee);
+      boolean cascade = !tokens.accept("restrict") && tokens.accept("cascade");
+      return Optional.of(new AccessStatement.DropOwned(roles, cascade));
+    }
+    if (tokens.accept("alter", "system", "set")) {
+      return Optional.of(
+          new AccessStatement.AlterSystem(
+              OptionParser.settingName(tokens), OptionParser.settingValue(tokens)));
+    }
+    if (tokens.accept("alter", "system", "reset")) {
+      return Optional.of(new AccessStatement.AlterSystem(OptionParser.settingName(tokens), null));
+    }
     String object = tokens.peek(1).is("user") ? "user" : "role";
     if (tokens.accept("create", object)) {
       String name = tokens.name();
@@ -92,10 +113,44 @@ final class AccessParser {
           ? new AccessStatement.GrantRoles(roles, members)
           : new AccessStatement.RevokeRoles(roles, members);
     }
+    List<Privilege> named = privilegesOn();
+    Securable on = securable();
+    Set<Privilege> privileges = checked(named, on);
+    return grant
+        ? new AccessStatement.Grant(privileges, on, grantees(true))
+        : new AccessStatement.Revoke(privileges, on, grantees(false));
+  }
+
+  private Statement defaultPrivileges() {
+    List<String> creators = List.of();
+    List<String> schemas = List.of();
+    while (!tokens.at("grant") && !tokens.at("revoke")) {
+      if (tokens.accept("for", "role") || tokens.accept("for", "user")) {
+        creators = tokens.list(this::grantee);
+      } else if (tokens.accept("in", "schema")) {
+        schemas = tokens.list(tokens::name);
+      } else {
+        throw tokens.syntaxError();
+      }
+    }
+    boolean grant = tokens.next().is("grant");
+    Set<Privilege> privileges = checked(privilegesOn(), new Securable.AllTablesInSchemas(schemas));
+    tokens.refuseAny(
+        Set.of("sequences", "functions", "routines", "types", "schemas"), "a default privilege on");
+    tokens.expect("tables");
+    return new AccessStatement.AlterDefaultPrivileges(
+        creators, schemas, grant, privileges, grantees(grant));
+  }
+
+  /** Empty for ALL. */
+  private List<Privilege> privilegesOn() {
     boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
     List<Privilege> named = all ? List.of() : tokens.list(this::privilege);
     tokens.expect("on");
-    Securable on = securable();
+    return named;
+  }
+
+  private static Set<Privilege> checked(List<Privilege> named, Securable on) {
     Set<Privilege> valid =
         switch (on) {
           case Securable.Tables _, Securable.AllTablesInSchemas _ ->
@@ -110,10 +165,7 @@ final class AccessParser {
             "invalid privilege type " + privilege + " for this kind of object");
       }
     }
-    Set<Privilege> privileges = all ? valid : EnumSet.copyOf(named);
-    return grant
-        ? new AccessStatement.Grant(privileges, on, grantees(true))
-        : new AccessStatement.Revoke(privileges, on, grantees(false));
+    return named.isEmpty() ? valid : EnumSet.copyOf(named);
   }
 
   private Privilege privilege() {

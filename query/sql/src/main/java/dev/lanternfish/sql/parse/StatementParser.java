@@ -24,7 +24,7 @@ public final class StatementParser {
       Keywords.words(
           """
           analyse analyze call checkpoint cluster do execute import listen load lock notify prepare
-          reassign refresh reindex security
+          refresh reindex security
           """);
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.words(

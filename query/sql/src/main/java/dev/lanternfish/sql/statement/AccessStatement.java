@@ -52,4 +52,25 @@ public sealed interface AccessStatement extends Statement {
   record GrantRoles(List<String> roles, List<String> members) implements AccessStatement {}
 
   record RevokeRoles(List<String> roles, List<String> members) implements AccessStatement {}
+
+  /**
+   * {@code ALTER DEFAULT PRIVILEGES}, for the tables and views that are made from now on.
+   *
+   * @param creators empty for the current user
+   * @param schemas empty for all
+   */
+  record AlterDefaultPrivileges(
+      List<String> creators,
+      List<String> schemas,
+      boolean grant,
+      Set<Privilege> privileges,
+      List<String> grantees)
+      implements AccessStatement {}
+
+  record ReassignOwned(List<String> roles, String heir) implements AccessStatement {}
+
+  record DropOwned(List<String> roles, boolean cascade) implements AccessStatement {}
+
+  /** {@code ALTER SYSTEM SET setting = value}, or with a null value, RESET. */
+  record AlterSystem(String setting, @Nullable String value) implements AccessStatement {}
 }

@@ -17,6 +17,7 @@ import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,13 +85,16 @@ public final class Authorizer {
 
   /** Another's view of that name is at stake only if it lies where the new one goes. */
   private Stream<Need> replaced(SchemaStatement.CreateView create) {
-    return ownerOf(scope.names().forCreation(create.name(), create.temporary()));
+    QualifiedName name = scope.names().forCreation(create.name(), create.temporary());
+    boolean shared =
+        scope.names().find(name).filter(view -> !view.access().grants().isEmpty()).isPresent();
+    return shared ? sharing(ownerOf(name)) : ownerOf(name);
   }
 
   /** A view runs with its owner's privileges, so it cannot be handed to just anyone. */
   private static Stream<Need> alterationNeeds(Alteration alteration) {
     return alteration instanceof Alteration.SetOwner(String owner)
-        ? Stream.of(new Need.Membership(owner, "give a relation to a role that they are not in"))
+        ? sharing(memberOf(List.of(owner), "give a relation to a role that they are not in"))
         : Stream.of();
   }
 
@@ -109,8 +113,15 @@ public final class Authorizer {
           isSelf(alter.name()) ? Stream.of() : administrator("alter other roles");
       case AccessStatement.GrantRoles _, AccessStatement.RevokeRoles _ ->
           administrator("grant and revoke roles");
-      case AccessStatement.Grant grant -> ownerOf(grant.on());
+      case AccessStatement.Grant grant -> sharing(ownerOf(grant.on()));
       case AccessStatement.Revoke revoke -> ownerOf(revoke.on());
+      case AccessStatement.AlterDefaultPrivileges alter -> {
+        Stream<Need> creators = memberOf(alter.creators(), "change another role's defaults");
+        yield alter.grant() ? sharing(creators) : creators;
+      }
+      case AccessStatement.ReassignOwned _ -> administrator("reassign what a role owns");
+      case AccessStatement.DropOwned _ -> administrator("drop what a role owns");
+      case AccessStatement.AlterSystem _ -> administrator("change the cluster's settings");
     };
   }
 
@@ -136,6 +147,14 @@ public final class Authorizer {
   private Stream<Need> on(QualifiedName relation, @Nullable Privilege privilege) {
     return scope.names().find(relation).stream()
         .map(found -> new Need.OnRelation(found, privilege));
+  }
+
+  private static Stream<Need> sharing(Stream<Need> others) {
+    return Stream.concat(others, Stream.of(new Need.Sharing()));
+  }
+
+  private static Stream<Need> memberOf(List<String> roles, String action) {
+    return roles.stream().map(role -> new Need.Membership(role, action));
   }
 
   private static Stream<Need> administrator(String action) {

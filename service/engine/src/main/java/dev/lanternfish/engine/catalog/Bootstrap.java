@@ -40,6 +40,21 @@ public final class Bootstrap {
     }
   }
 
+  /** Makes {@code admin} an administrator who logs in with this password, whatever became of it. */
+  public static void resetAdministrator(Catalog store, String password) {
+    ScramVerifier verifier = ScramVerifier.of(password);
+    Edit reset =
+        catalog -> {
+          catalog.require(INSTALLATION, NAME);
+          RoleEntry role =
+              catalog
+                  .get(Keyspace.ROLES, ADMINISTRATOR)
+                  .orElseGet(() -> RoleEntry.named(ADMINISTRATOR));
+          catalog.put(Keyspace.ROLES, ADMINISTRATOR, role.withAttributes(true, true, verifier));
+        };
+    store.commit(reset::changeOf);
+  }
+
   public static String secret(Draft catalog) {
     return catalog.require(INSTALLATION, NAME).secret();
   }

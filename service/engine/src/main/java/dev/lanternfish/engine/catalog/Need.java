@@ -31,6 +31,16 @@ public sealed interface Need {
     }
   }
 
+  /** To let others at what one owns. */
+  record Sharing() implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      if (ClusterSetting.USERS_MAY_SHARE.get(catalog).equals("off")) {
+        user.requireAdministrator("share data, while users_may_share is off");
+      }
+    }
+  }
+
   /** To act as a role. An administrator may act as any. */
   record Membership(String role, String action) implements Need {
     @Override

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,11 @@ public final class Work implements AutoCloseable {
 
   public void need(String user, Need need) {
     statementNeeds.add(new UserNeed(user, need));
+  }
+
+  /** See {@link Transaction#require}. */
+  public void require(Consumer<Draft> condition) {
+    staged.require(newer -> condition.accept(new Draft(newer)));
   }
 
   /** See {@link Transaction#noteRead} and {@link Transaction#relyOnAbsence}. */
@@ -177,11 +183,7 @@ public final class Work implements AutoCloseable {
     changed = true;
     for (UserNeed each : statementNeeds) {
       if (commitNeeds.add(each)) {
-        staged.require(
-            newer -> {
-              var catalog = new Draft(newer);
-              each.need().check(catalog, Principal.of(catalog, each.user()));
-            });
+        require(catalog -> each.need().check(catalog, Principal.of(catalog, each.user())));
       }
     }
     statementNeeds.clear();

@@ -6,6 +6,8 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.ClusterSetting;
+import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Keyspace;
@@ -68,6 +70,22 @@ public final class AccessCommands {
       case RevokeRoles revoke -> {
         changeMembers(revoke.roles(), revoke.members(), Sets::difference);
         yield "REVOKE ROLE";
+      }
+      case AccessStatement.AlterDefaultPrivileges alter -> {
+        new Grants(scope).alterDefaults(alter);
+        yield "ALTER DEFAULT PRIVILEGES";
+      }
+      case AccessStatement.ReassignOwned reassign -> {
+        reassign.roles().forEach(role -> new Ownership(scope).reassign(role, reassign.heir()));
+        yield "REASSIGN OWNED";
+      }
+      case AccessStatement.DropOwned drop -> {
+        drop.roles().forEach(role -> new Ownership(scope).drop(role, drop.cascade()));
+        yield "DROP OWNED";
+      }
+      case AccessStatement.AlterSystem alter -> {
+        scope.change(catalog -> ClusterSetting.named(alter.setting()).set(catalog, alter.value()));
+        yield "ALTER SYSTEM";
       }
     };
   }
@@ -156,6 +174,7 @@ public final class AccessCommands {
     String nobody = name + " (dropped)";
     JobOwners.cancelAll(catalog, name);
     JobOwners.reassign(catalog, name, nobody);
+    DefaultPrivileges.forgetRole(catalog, name);
     DroppedRelation.changeAll(catalog, access -> access.without(name, nobody));
     for (RoleEntry member : catalog.list(Keyspace.ROLES)) {
       if (member.memberOf().contains(name)) {
@@ -177,7 +196,7 @@ public final class AccessCommands {
       if (access.apply(entry).mentions(role)) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "role \"%s\" cannot be dropped because it owns or has privileges on %s %s"
+            "role \"%s\" cannot be dropped because it owns or has privileges on %s %s: see REASSIGN OWNED and DROP OWNED"
                 .formatted(role, space.noun(), name.apply(entry)));
       }
     }

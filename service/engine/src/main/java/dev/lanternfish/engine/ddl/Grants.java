@@ -1,10 +1,12 @@
 package dev.lanternfish.engine.ddl;
 
 import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Grant;
 import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
@@ -28,13 +30,39 @@ final class Grants {
     change(revoke.on(), revoke.grantees(), (on, role) -> on.revoke(role, revoke.privileges()));
   }
 
+  void alterDefaults(AccessStatement.AlterDefaultPrivileges alter) {
+    List<String> creators = alter.creators().isEmpty() ? List.of(scope.user()) : alter.creators();
+    List<String> schemas =
+        alter.schemas().isEmpty() ? List.of(DefaultPrivileges.EVERYWHERE) : alter.schemas();
+    for (String grantee : alter.grantees()) {
+      requireGrantee(grantee);
+      UnaryOperator<Access> update =
+          access ->
+              alter.grant()
+                  ? access.grant(grantee, alter.privileges())
+                  : access.revoke(grantee, alter.privileges());
+      scope.change(
+          catalog -> {
+            alter.schemas().forEach(schema -> catalog.require(Keyspace.SCHEMAS, schema));
+            for (String creator : creators) {
+              catalog.require(Keyspace.ROLES, creator);
+              schemas.forEach(schema -> DefaultPrivileges.change(catalog, creator, schema, update));
+            }
+          });
+    }
+  }
+
+  private void requireGrantee(String grantee) {
+    if (!grantee.equals(Access.PUBLIC)) {
+      scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
+    }
+  }
+
   private void change(
       Securable on, List<String> grantees, BiFunction<Access, String, Access> change) {
 
     for (String grantee : grantees) {
-      if (!grantee.equals(Access.PUBLIC)) {
-        scope.change(catalog -> catalog.require(Keyspace.ROLES, grantee));
-      }
+      requireGrantee(grantee);
       UnaryOperator<Access> update = access -> change.apply(access, grantee);
       switch (on) {
         case Securable.Tables tables ->

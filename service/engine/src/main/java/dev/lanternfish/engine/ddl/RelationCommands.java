@@ -3,9 +3,11 @@ package dev.lanternfish.engine.ddl;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Keyspace;
@@ -101,10 +103,17 @@ public final class RelationCommands {
             oid,
             requireNonNull(name.schema()),
             name.name(),
-            Access.ownedBy(scope.user()),
+            name.schema().equals(scope.names().temporarySchema())
+                ? Access.ownedBy(scope.user())
+                : DefaultPrivileges.forNewRelation(
+                    scope.caller().definitions(), scope.user(), name.schema()),
             body,
             Map.of());
     scope.change(catalog -> add(catalog, entry));
+    // No grant may outlive its role, or the next role of that name would have it.
+    Sets.difference(entry.access().grants().keySet(), Set.of(Access.PUBLIC))
+        .forEach(
+            role -> scope.transaction().require(catalog -> catalog.require(Keyspace.ROLES, role)));
     return entry;
   }
 
@@ -128,7 +137,11 @@ public final class RelationCommands {
                 relations.add(relation);
               });
     }
-    announceCascade(drop(scope.transaction(), relations, drop.cascade()));
+    drop(relations, drop.cascade());
+  }
+
+  void drop(List<RelationEntry> relations, boolean cascade) {
+    announceCascade(drop(scope.transaction(), relations, cascade));
   }
 
   /** Drops views, and those that read them, since something that they use is dropped. */

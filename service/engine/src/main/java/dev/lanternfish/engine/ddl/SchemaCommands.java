@@ -3,6 +3,7 @@ package dev.lanternfish.engine.ddl;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
@@ -73,23 +74,27 @@ public final class SchemaCommands {
 
   private void dropSchemas(SchemaStatement.DropSchemas drop) {
     for (String name : drop.names()) {
-      if (scope.skipsMissing(drop.ifExists(), Keyspace.SCHEMAS, name)) {
-        continue;
+      if (!scope.skipsMissing(drop.ifExists(), Keyspace.SCHEMAS, name)) {
+        dropSchema(name, drop.cascade());
       }
-      scope.catalog().require(Keyspace.SCHEMAS, name);
-      if (drop.cascade()) {
-        new RelationCommands(scope)
-            .announceCascade(RelationCommands.dropContents(scope.transaction(), name));
-      }
-      scope.change(
-          catalog -> {
-            if (!catalog.list(Keyspace.RELATIONS, name).isEmpty()) {
-              throw new SqlException(
-                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                  "cannot drop schema " + name + " because other objects depend on it");
-            }
-            catalog.remove(Keyspace.SCHEMAS, name);
-          });
     }
+  }
+
+  void dropSchema(String name, boolean cascade) {
+    scope.catalog().require(Keyspace.SCHEMAS, name);
+    if (cascade) {
+      new RelationCommands(scope)
+          .announceCascade(RelationCommands.dropContents(scope.transaction(), name));
+    }
+    scope.change(
+        catalog -> {
+          if (!catalog.list(Keyspace.RELATIONS, name).isEmpty()) {
+            throw new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop schema " + name + " because other objects depend on it");
+          }
+          catalog.remove(Keyspace.SCHEMAS, name);
+          DefaultPrivileges.forgetSchema(catalog, name);
+        });
   }
 }

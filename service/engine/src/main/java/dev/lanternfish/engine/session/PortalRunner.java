@@ -152,15 +152,20 @@ final class PortalRunner {
     var activity = new Activity(session.user(), "");
     Future<?> timeout =
         activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    current = activity;
     try {
       Session.Signature signature =
-          dispatcher.describe(
-              session.startStatement(activity, List.of()), statement, declaredTypes);
-      activity.checkNotCancelled();
+          persist(
+              activity,
+              () ->
+                  dispatcher.describe(
+                      session.startStatement(activity, List.of()), statement, declaredTypes));
       checkNotStopped();
       return signature;
     } finally {
       timeout.cancel(false);
+      current = null;
+      activities.end(activity, null);
     }
   }
 

@@ -25,6 +25,7 @@ public final class BuiltInTables {
               List.of(
                   SystemTables.all(),
                   DefinitionTables.all(),
+                  AccessTables.all(),
                   RelationLookups.all(),
                   PgRelations.all(),
                   PgDependencies.all(),

@@ -8,6 +8,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
@@ -52,8 +53,12 @@ final class PgRelations {
         namespaces(), classes(), attributes(), defaults(), descriptions(), tables(), views());
   }
 
+  /** Those that the user may use or create in. The catalogs show nothing of the others. */
   static List<SchemaEntry> schemas(Scope scope) {
+    Principal user = scope.principal();
     List<SchemaEntry> schemas = new ArrayList<>(scope.catalog().list(Keyspace.SCHEMAS));
+    schemas.removeIf(
+        schema -> Access.ON_SCHEMAS.stream().noneMatch(each -> user.may(each, schema.access())));
     BuiltInTables.SCHEMAS.forEach(
         name ->
             schemas.add(

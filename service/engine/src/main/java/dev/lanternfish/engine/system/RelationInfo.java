@@ -8,6 +8,7 @@ import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.sql.statement.AccessStatement;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +36,15 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
     }
   }
 
-  /** Leaves out other sessions' temporary relations. */
+  /** Leaves out other sessions' temporary relations, and schemas that the user cannot use. */
   static List<RelationInfo> all(Scope scope) {
-    String temporary = scope.names().temporarySchema();
+    Set<String> schemas =
+        PgRelations.schemas(scope).stream().map(SchemaEntry::name).collect(Collectors.toSet());
     return Stream.concat(
             BuiltInTables.all().stream()
                 .map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
             scope.catalog().list(Keyspace.RELATIONS).stream()
-                .filter(entry -> !entry.temporary() || entry.schema().equals(temporary))
+                .filter(entry -> schemas.contains(entry.schema()))
                 .map(entry -> new RelationInfo(scope, entry.qualifiedName(), entry)))
         .toList();
   }

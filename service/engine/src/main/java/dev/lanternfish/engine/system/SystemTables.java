@@ -14,7 +14,6 @@ import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.session.SessionInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class SystemTables {
   private SystemTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(queries(), plans(), callSites(), jobs(), nodes(), usage(), sessions());
+    return List.of(queries(), plans(), callSites(), jobs(), nodes(), usage());
   }
 
   private static List<QueryInfo> queries(Scope scope, boolean withPlans) {
@@ -110,20 +109,6 @@ final class SystemTables {
             item -> failure.apply(item) instanceof Failure error ? error.state().code() : null)
         .text(
             "error", item -> failure.apply(item) instanceof Failure error ? error.message() : null);
-  }
-
-  private static BuiltInTable<SessionInfo> sessions() {
-    return BuiltInTable.inSystem(
-            "sessions",
-            scope -> SessionInfo.list(scope.services().coordinators(), scope.principal()))
-        .integer("pid", SessionInfo::processId)
-        .text("user_name", SessionInfo::user)
-        .text("client", SessionInfo::client)
-        .text("state", SessionInfo::state)
-        .instant("state_since", SessionInfo::since)
-        .text("application_name", SessionInfo::application)
-        .text("coordinator", SessionInfo::coordinator)
-        .instant("connected_at", SessionInfo::connected);
   }
 
   private static BuiltInTable<QueryInfo> plans() {

@@ -1,0 +1,51 @@
+package dev.lanternfish.engine.catalog;
+
+import dev.lanternfish.engine.settings.Options;
+import dev.lanternfish.engine.settings.Quantities;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code ALTER SYSTEM} sets for the whole cluster. */
+public enum ClusterSetting {
+  USERS_MAY_SHARE("on", value -> Quantities.choice(value, "on", "off"));
+
+  private static final Keyspace<String> KEYSPACE = Keyspace.of("cluster setting", String.class);
+
+  private final String defaultValue;
+  private final UnaryOperator<String> parser;
+
+  ClusterSetting(String defaultValue, UnaryOperator<String> parser) {
+    this.defaultValue = defaultValue;
+    this.parser = parser;
+  }
+
+  public static ClusterSetting named(String name) {
+    return Arrays.stream(values())
+        .filter(setting -> setting.sqlName().equals(name))
+        .findFirst()
+        .orElseThrow(() -> KEYSPACE.missing(name));
+  }
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public String get(Draft catalog) {
+    return catalog.get(KEYSPACE, sqlName()).orElse(defaultValue);
+  }
+
+  /** A null value restores the default. */
+  public void set(Draft catalog, @Nullable String value) {
+    if (value != null) {
+      catalog.put(
+          KEYSPACE,
+          sqlName(),
+          new Options("cluster", Map.of(sqlName(), value)).required(sqlName(), parser));
+    } else if (catalog.contains(KEYSPACE, sqlName())) {
+      catalog.remove(KEYSPACE, sqlName());
+    }
+  }
+}

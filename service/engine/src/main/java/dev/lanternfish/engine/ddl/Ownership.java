@@ -1,0 +1,85 @@
+package dev.lanternfish.engine.ddl;
+
+import dev.lanternfish.engine.catalog.Access;
+import dev.lanternfish.engine.catalog.DefaultPrivileges;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.DroppedRelation;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.job.JobOwners;
+import dev.lanternfish.engine.query.Scope;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** REASSIGN OWNED and DROP OWNED, which clear the way for dropping a role. */
+final class Ownership {
+  private final Scope scope;
+
+  Ownership(Scope scope) {
+    this.scope = scope;
+  }
+
+  void reassign(String role, String heir) {
+    scope.change(
+        catalog -> {
+          catalog.require(Keyspace.ROLES, role);
+          catalog.require(Keyspace.ROLES, heir);
+          UnaryOperator<Access> handOn =
+              access -> access.owner().equals(role) ? access.withOwner(heir) : access;
+          changeAll(catalog, handOn);
+          JobOwners.reassign(catalog, role, heir);
+        });
+  }
+
+  /** Drops the role's relations and schemas, and revokes what it was granted. */
+  void drop(String role, boolean cascade) {
+    Draft seen = scope.catalog();
+    seen.require(Keyspace.ROLES, role);
+    new RelationCommands(scope)
+        .drop(
+            seen.list(Keyspace.RELATIONS).stream()
+                .filter(relation -> relation.access().owner().equals(role))
+                .toList(),
+            cascade);
+    seen.list(Keyspace.SCHEMAS).stream()
+        .filter(schema -> schema.access().owner().equals(role))
+        .forEach(schema -> new SchemaCommands(scope).dropSchema(schema.name(), cascade));
+    scope.change(
+        catalog -> {
+          changeAll(catalog, access -> access.revoke(role, access.of(role)));
+          DefaultPrivileges.forgetRole(catalog, role);
+        });
+  }
+
+  private static void changeAll(Draft catalog, UnaryOperator<Access> change) {
+    for (RelationEntry each : catalog.list(Keyspace.RELATIONS)) {
+      ifChanged(
+          each.access(),
+          change,
+          access -> catalog.put(Keyspace.RELATIONS, each.key(), each.withAccess(access)));
+    }
+    for (SchemaEntry each : catalog.list(Keyspace.SCHEMAS)) {
+      ifChanged(
+          each.access(),
+          change,
+          access ->
+              catalog.put(Keyspace.SCHEMAS, each.name(), new SchemaEntry(each.name(), access)));
+    }
+    for (ModelEntry each : catalog.list(Keyspace.MODELS)) {
+      ifChanged(
+          each.access(),
+          change,
+          access -> catalog.put(Keyspace.MODELS, each.name(), each.withAccess(access)));
+    }
+    DroppedRelation.changeAll(catalog, change);
+  }
+
+  private static void ifChanged(Access old, UnaryOperator<Access> change, Consumer<Access> put) {
+    Access changed = change.apply(old);
+    if (!changed.equals(old)) {
+      put.accept(changed);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.lanternfish.pgwire;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the connections whose other end has stopped acknowledging, from Linux's socket tables.
+ *
+ * <p>Keep-alive probes are sent only while no data is outstanding, so one progress notice to a
+ * vanished client leaves the kernel retrying for a quarter of an hour. TCP_USER_TIMEOUT would bound
+ * that, but it also drops a live client that merely pauses its reading.
+ */
+final class SilentPeers {
+  static final Duration POLL = Duration.ofSeconds(2);
+  static final Duration PATIENCE = Duration.ofSeconds(18);
+
+  private static final List<Path> TABLES =
+      List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
+  private static final Splitter FIELDS = Splitter.onPattern("[ :]").omitEmptyStrings();
+  private static final int LOCAL_PORT = 2;
+  private static final int REMOTE_ADDRESS = 3;
+  private static final int REMOTE_PORT = 4;
+  private static final int RETRANSMISSIONS = 10;
+  private static final int PROBES = 12;
+
+  /** Since when a peer has left packets unanswered, and how many it had then. */
+  private record Silence(long sinceNanos, int unanswered) {}
+
+  private final int localPort;
+  private Map<InetSocketAddress, Silence> silences = Map.of();
+
+  SilentPeers(int localPort) {
+    this.localPort = localPort;
+  }
+
+  Set<InetSocketAddress> poll() throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (Path table : TABLES) {
+      // A kernel without IPv6 has only the first.
+      if (Files.exists(table)) {
+        Files.readAllLines(table).stream().skip(1).forEach(rows::add);
+      }
+    }
+    return update(rows, System.nanoTime());
+  }
+
+  /** The peers that have answered nothing for too long, though they were tried again. */
+  Set<InetSocketAddress> update(List<String> rows, long nowNanos) throws IOException {
+    Map<InetSocketAddress, Silence> current = new HashMap<>();
+    Set<InetSocketAddress> gone = new HashSet<>();
+    for (String row : rows) {
+      List<String> fields = FIELDS.splitToList(row);
+      int unanswered = hex(fields.get(RETRANSMISSIONS)) + Integer.parseInt(fields.get(PROBES));
+      if (unanswered == 0 || hex(fields.get(LOCAL_PORT)) != localPort) {
+        continue;
+      }
+      var peer =
+          new InetSocketAddress(address(fields.get(REMOTE_ADDRESS)), hex(fields.get(REMOTE_PORT)));
+      Silence known = silences.get(peer);
+      Silence silence =
+          known == null || unanswered < known.unanswered
+              ? new Silence(nowNanos, unanswered)
+              : known;
+      current.put(peer, silence);
+      if (unanswered > silence.unanswered && nowNanos - silence.sinceNanos >= PATIENCE.toNanos()) {
+        gone.add(peer);
+      }
+    }
+    silences = current;
+    return gone;
+  }
+
+  /** The kernel prints an address as 32-bit words, each in the machine's byte order. */
+  private static InetAddress address(String words) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(words.length() / 2).order(ByteOrder.nativeOrder());
+    Splitter.fixedLength(8).split(words).forEach(word -> bytes.putInt(hex(word)));
+    return InetAddress.getByAddress(bytes.array());
+  }
+
+  private static int hex(String digits) {
+    return Integer.parseUnsignedInt(digits, 16);
+  }
+}
