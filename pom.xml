@@ -115,6 +115,11 @@
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
       </dependency>
+      <dependency>
+        <groupId>de.siegmar</groupId>
+        <artifactId>fastcsv</artifactId>
+        <version>4.2.0</version>
+      </dependency>
       <!-- Libraries that several dependencies share, at versions that suit them all. -->
       <dependency>
         <groupId>com.google.guava</groupId>

@@ -50,7 +50,6 @@
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
-      <version>4.2.0</version>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>

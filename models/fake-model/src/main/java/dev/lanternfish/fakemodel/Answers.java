@@ -13,15 +13,20 @@ public final class Answers {
 
   private static final String LETTERS = "eeettaaooinnsshrdlcumwfgyp";
 
+  private final String input;
   private final byte[] digest;
 
-  private Answers(byte[] digest) {
-    this.digest = digest;
+  private Answers(String input) {
+    this.input = input;
+    this.digest = Hashing.sha256().hashBytes(input.getBytes(StandardCharsets.UTF_8)).asBytes();
   }
 
   public static Answers to(String input) {
-    return new Answers(
-        Hashing.sha256().hashBytes(input.getBytes(StandardCharsets.UTF_8)).asBytes());
+    return new Answers(input);
+  }
+
+  String input() {
+    return input;
   }
 
   public String text() {

@@ -141,6 +141,22 @@ public final class Behavior {
   int truePercent = 20;
 
   @Option(
+      names = "--labels-csv",
+      description = "A file with the columns text and label, whose labels are given when offered.")
+  String labelsCsv = "";
+
+  @Option(
+      names = "--difficulty",
+      description = "Above 0, labels follow from a text's words, the less so the higher it is.")
+  double difficulty;
+
+  @Option(names = "--share-noise", description = "Share of labels drawn afresh for each request.")
+  double shareNoise;
+
+  @Option(names = "--share-drift", description = "Share of texts that always get the next label.")
+  double shareDrift;
+
+  @Option(
       names = "--shuffle-embeddings",
       arity = "0..1",
       description = "Return embeddings out of order.")

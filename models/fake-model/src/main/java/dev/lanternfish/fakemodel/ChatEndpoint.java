@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.Json;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -118,10 +119,15 @@ final class ChatEndpoint {
       }
     }
     if (!schema.path("enum").isEmpty()) {
-      return answers.choice(schema.get("enum").valueStream().toList());
+      List<JsonNode> options = schema.get("enum").valueStream().toList();
+      List<String> labels = Lists.transform(options, JsonNode::asText);
+      return options.get(
+          Labelling.choose(answers, labels, options.indexOf(answers.choice(options)), behavior));
     }
     if (admits(schema, "boolean")) {
-      return NODES.booleanNode(answers.yes(behavior.truePercent));
+      int hashed = answers.yes(behavior.truePercent) ? 1 : 0;
+      return NODES.booleanNode(
+          Labelling.choose(answers, List.of("false", "true"), hashed, behavior) == 1);
     }
     if (admits(schema, "object")) {
       ObjectNode object = NODES.objectNode();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.OvernightJob.Variant;
 import dev.lanternfish.cli.demo.ProgressBar;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.FakeModelProcess;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Integer> {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int MONTHS = 3;
-  private static final String JOB = "nightly";
+  private static final double AGREEMENT = 0.98;
 
   @Option(names = "--workers", description = "How many workers.")
   int workers = Math.clamp(CORES / 4, 2, 8);
@@ -51,22 +52,35 @@ final class DemoCommand implements Callable<Integer> {
         workers, quota);
     try (ScratchCluster scratch = new ScratchCluster();
         FakeModelProcess model = FakeModelProcess.start()) {
-      model.client().configure(Map.of("quota", quota));
+      model.client().configure(Map.of("quota", quota, "difficulty", Variant.HARD));
       LocalCluster cluster = scratch.start(workers, 1);
       try (Sql sql = new Sql(cluster.connect(0))) {
         System.out.printf("Loading %,d tickets%n", tickets.rows());
         OvernightJob.defineModel(
             sql, model.client().url(), "requests_per_second = %d, http = '2'".formatted(quota), 1);
         OvernightJob.load(sql, OvernightJob.writeFiles(tickets, scratch.dir().resolve("tickets")));
-        run(new OvernightJob(tickets), sql, model.client());
+        JobReport exact = run("digest", tickets, 1, sql, model.client());
+        sql.run("CLEAR MODEL CACHE");
+        model.client().reset();
+        System.out.println("\nThe same job from scratch, where a learned proxy may choose labels:");
+        JobReport proxied = run("quick_digest", tickets, AGREEMENT, sql, model.client());
+        System.out.printf("%n%-15s %12s %12s%n", "", "exact", "with a proxy");
+        System.out.printf(
+            "%-15s %,12d %,12d%n", "calls", exact.gateway().arrivals, proxied.gateway().arrivals);
+        System.out.printf("%-15s %12.1f %12.1f%n", "seconds", exact.seconds(), proxied.seconds());
+        System.out.printf(
+            "%-15s %12.2f %12.2f%n", "cost", exact.gateway().bill, proxied.gateway().bill);
       }
     }
     return 0;
   }
 
-  private void run(OvernightJob job, Sql sql, FakeModelClient gateway)
+  private JobReport run(
+      String table, Tickets tickets, double agreement, Sql sql, FakeModelClient gateway)
       throws SQLException, InterruptedException {
-    String submit = "SUBMIT JOB " + JOB + " AS\n" + job.statement("digest");
+    OvernightJob job =
+        new OvernightJob(tickets, "tickets", false, new Variant(false, agreement, Variant.HARD, 0));
+    String submit = "SUBMIT JOB " + table + " AS\n" + job.statement(table);
     System.out.println("\n" + submit + ";\n");
     ProgressBar bar = new ProgressBar(job.tickets().rows() - job.tickets().firstOfLastMonth());
     long start = System.nanoTime();
@@ -80,12 +94,12 @@ final class DemoCommand implements Callable<Integer> {
           Long.parseLong(running.getFirst().get(0)), Long.parseLong(running.getFirst().get(1)));
       Thread.sleep(250);
     }
-    sql.run("WAIT FOR JOB " + JOB);
+    sql.run("WAIT FOR JOB " + table);
     Duration elapsed = Duration.ofNanos(System.nanoTime() - start);
     var stats = gateway.stats();
     bar.finish(stats.arrivals);
-    System.out.print(
-        new JobReport(DigestCheck.of(job, sql, "digest"), stats, quota, elapsed)
-            .format(stats.bill));
+    JobReport report = new JobReport(DigestCheck.of(job, sql, table), stats, quota, elapsed);
+    System.out.print(report.format(stats.bill));
+    return report;
   }
 }

@@ -55,12 +55,16 @@ final class TicketsCommand implements Runnable {
   @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
   @Nullable URI s3Endpoint;
 
+  @Option(names = "--text-bytes", description = "The mean length of a ticket's text.")
+  int textBytes = Tickets.USUAL_TEXT_BYTES;
+
   @Override
   public void run() {
     checkArgument(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");
     TicketFiles files =
         TicketFiles.of(
-            new Tickets(rows, seed, lastMonth, months, repeats, placement, shortHistory));
+            new Tickets(
+                rows, seed, lastMonth, months, repeats, placement, shortHistory, textBytes));
     try (ObjectStore store = ObjectStores.open(out, new S3Settings(s3Endpoint, System.getenv()))) {
       files.write(store, part, parts);
     }

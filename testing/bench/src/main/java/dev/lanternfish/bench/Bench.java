@@ -4,6 +4,7 @@ import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
+import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       JobBench.class,
+      NightBench.class,
       StorageBench.class,
       AnalystsBench.class,
       WaitingBench.class,

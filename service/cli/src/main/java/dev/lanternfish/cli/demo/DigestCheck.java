@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -15,9 +16,10 @@ import java.util.stream.LongStream;
  * A job's table in which each row was checked against its own ticket, and no ticket is missing or
  * repeated. The tickets are made again from their ids, so the engine has no part in the check.
  *
- * @param distinctRequests the fewest calls that could have produced the table
+ * @param distinctRequests the fewest calls that could have produced the table exactly
+ * @param differing the labels that are not the model's, which only a job with a proxy may have
  */
-public record DigestCheck(long rows, long distinctRequests) {
+public record DigestCheck(long rows, long distinctRequests, long labels, long differing) {
   private static final int FETCH_ROWS = 50_000;
 
   /**
@@ -28,6 +30,8 @@ public record DigestCheck(long rows, long distinctRequests) {
     int count = Math.toIntExact(job.tickets().rows() - first);
     BitSet seen = new BitSet(count);
     long[] requests = new long[count];
+    LongAdder labels = new LongAdder();
+    LongAdder differing = new LongAdder();
     sql.connection().setAutoCommit(false);
     try (Statement statement = sql.connection().createStatement()) {
       statement.setFetchSize(FETCH_ROWS);
@@ -45,7 +49,13 @@ public record DigestCheck(long rows, long distinctRequests) {
         }
         IntStream.range(0, fetched)
             .parallel()
-            .forEach(i -> requests[(int) (ids[i] - first)] = checkRow(job, ids[i], answers[i]));
+            .forEach(
+                i -> {
+                  OvernightJob.Expected expected = checkRow(job, ids[i], answers[i]);
+                  requests[(int) (ids[i] - first)] = expected.requestFingerprint();
+                  labels.add(expected.isLabel() ? 1 : 0);
+                  differing.add(expected.result().equals(answers[i]) ? 0 : 1);
+                });
       }
     } finally {
       sql.connection().setAutoCommit(true);
@@ -60,20 +70,24 @@ public record DigestCheck(long rows, long distinctRequests) {
                     "ticket %s is missing",
                     first + i));
     return new DigestCheck(
-        seen.cardinality(), countDistinct(seen.stream().mapToLong(i -> requests[i]).toArray()));
+        seen.cardinality(),
+        countDistinct(seen.stream().mapToLong(i -> requests[i]).toArray()),
+        labels.sum(),
+        differing.sum());
   }
 
-  private static long checkRow(OvernightJob job, long id, String answer) {
+  private static OvernightJob.Expected checkRow(OvernightJob job, long id, String answer) {
     Ticket ticket = job.tickets().get(id);
     OvernightJob.Expected expected = job.expected(ticket);
     checkState(job.includes(ticket), "ticket %s does not qualify", id);
+    boolean mayDiffer = expected.isLabel() && job.variant().agreement() < 1 && answer != null;
     checkState(
-        expected.result().equals(answer),
+        expected.result().equals(answer) || (mayDiffer && OvernightJob.LABELS.contains(answer)),
         "ticket %s has %s, not %s",
         id,
         answer,
         expected.result());
-    return expected.requestFingerprint();
+    return expected;
   }
 
   private static long countDistinct(long[] values) {

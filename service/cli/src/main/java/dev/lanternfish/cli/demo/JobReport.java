@@ -40,7 +40,7 @@ public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration 
     return String.format(
         Locale.ROOT,
         """
-        rows            %,d, each checked against its own ticket
+        rows            %,d, each checked against its own ticket%s
         time            %.1f s, or %,.0f rows an hour
         calls           %,d for %,d distinct inputs; %.3f a row
         tokens          %,d in, %,d out
@@ -49,6 +49,12 @@ public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration 
         busiest second  %,d of %,d requests; %,d refused
         """,
         digest.rows(),
+        digest.differing() == 0
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                "; %.2f%% of the labels are the model's",
+                100 - 100.0 * digest.differing() / digest.labels()),
         seconds(),
         digest.rows() / seconds() * 3600,
         gateway.arrivals,

@@ -4,6 +4,7 @@ import dev.lanternfish.cli.tickets.Ticket;
 import dev.lanternfish.cli.tickets.TicketFiles;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.Labelling;
 import dev.lanternfish.store.DirectoryStore;
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,12 +19,24 @@ import java.util.stream.Collectors;
  * @param source the table, or the call of read_parquet, that holds the tickets
  * @param openOnly leaves out the tickets that are not open
  */
-public record OvernightJob(Tickets tickets, String source, boolean openOnly) {
-  private static final List<String> LABELS =
-      List.of("billing", "delivery", "damage", "account", "other");
+public record OvernightJob(Tickets tickets, String source, boolean openOnly, Variant variant) {
+  /**
+   * How the job is written, and how the fake model is set to answer it.
+   *
+   * @param joined whether it joins each ticket to the table that {@link #loadAccounts} makes
+   * @param agreement 1 for exact labels, or what a learned proxy must reach
+   */
+  public record Variant(boolean joined, double agreement, double difficulty, int answerTokens) {
+    public static final Variant PLAIN = new Variant(false, 1, 0, 0);
+
+    /** The fake model's difficulty at which a proxy leaves it over a third of unseen tickets. */
+    public static final double HARD = 0.15;
+  }
+
+  static final List<String> LABELS = List.of("billing", "delivery", "damage", "account", "other");
 
   public OvernightJob(Tickets tickets) {
-    this(tickets, "tickets", false);
+    this(tickets, "tickets", false, Variant.PLAIN);
   }
 
   /**
@@ -54,26 +67,34 @@ public record OvernightJob(Tickets tickets, String source, boolean openOnly) {
     sql.run("INSERT INTO tickets SELECT * FROM " + files);
   }
 
+  /** Creates a table of 1,000 rows, of which each ticket matches one. */
+  public static void loadAccounts(Sql sql) throws SQLException {
+    sql.run(
+        "CREATE TABLE accounts AS SELECT g::bigint AS account, 'region ' || g % 7 AS region FROM generate_series(0, 999) g");
+  }
+
   public String statement(String target) {
     return """
         CREATE TABLE %s AS
-        SELECT id,
+        SELECT id,%s
                CASE WHEN status = 'open' AND category = 'refund' THEN ai_summarize(body)
-                    ELSE ai_classify(body, ARRAY[%s])
+                    ELSE ai_classify(body, ARRAY[%s]%s)
                END AS result
         FROM %s
         WHERE created_at >= '%s' AND created_at < '%s'%s"""
         .formatted(
             target,
+            variant.joined ? " region," : "",
             LABELS.stream().map(Sql::literal).collect(Collectors.joining(", ")),
-            source,
+            variant.agreement < 1 ? ", agreement => " + variant.agreement : "",
+            source + (variant.joined ? " JOIN accounts ON account = customer_id % 1000" : ""),
             tickets.lastMonth().atDay(1),
             tickets.lastMonth().plusMonths(1).atDay(1),
             openOnly ? " AND status = 'open'" : "");
   }
 
   /** What the job must make of a ticket of last month. */
-  record Expected(String result, long requestFingerprint) {}
+  record Expected(String result, boolean isLabel, long requestFingerprint) {}
 
   boolean includes(Ticket ticket) {
     return !openOnly || ticket.isOpen();
@@ -81,8 +102,13 @@ public record OvernightJob(Tickets tickets, String source, boolean openOnly) {
 
   Expected expected(Ticket ticket) {
     Answers answers = Answers.to(ticket.body());
-    return ticket.isOpen() && ticket.category().equals("refund")
-        ? new Expected(answers.text(), answers.fingerprint())
-        : new Expected(answers.choice(LABELS), ~answers.fingerprint());
+    if (ticket.isOpen() && ticket.category().equals("refund")) {
+      return new Expected(answers.text(variant.answerTokens), false, answers.fingerprint());
+    }
+    String label =
+        variant.difficulty > 0
+            ? LABELS.get(Labelling.learnable(answers, LABELS.size(), variant.difficulty))
+            : answers.choice(LABELS);
+    return new Expected(label, true, ~answers.fingerprint());
   }
 }

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /** Writes what a customer might, at lengths that vary as real tickets' do. */
 final class TicketText {
-  private static final double MEDIAN_LENGTH = 395;
+  private static final double MEDIAN_OVER_MEAN = 0.79;
   private static final double LENGTH_SPREAD = 0.6;
 
   private static final List<String> ITEMS =
@@ -58,8 +58,9 @@ final class TicketText {
   private TicketText() {}
 
   /** The reference makes the text unlike any other. */
-  static String write(String reference, RandomGenerator random) {
-    int length = (int) (MEDIAN_LENGTH * Math.exp(LENGTH_SPREAD * random.nextGaussian()));
+  static String write(String reference, int meanBytes, RandomGenerator random) {
+    int length =
+        (int) (MEDIAN_OVER_MEAN * meanBytes * Math.exp(LENGTH_SPREAD * random.nextGaussian()));
     StringBuilder text = new StringBuilder(length + 100).append(reference).append(": ");
     do {
       text.append(pick(OPENINGS, random)).append(pick(ITEMS, random)).append(pick(ENDINGS, random));

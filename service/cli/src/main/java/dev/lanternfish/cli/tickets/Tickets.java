@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param repeats the share of tickets whose text is one of 1,000 forms, drawn by Zipf's law
  * @param shortHistory whether tickets before the last month carry only a few words
+ * @param textBytes about the mean length of a text
  */
 public record Tickets(
     long rows,
@@ -24,7 +25,10 @@ public record Tickets(
     int months,
     double repeats,
     Placement placement,
-    boolean shortHistory) {
+    boolean shortHistory,
+    int textBytes) {
+  public static final int USUAL_TEXT_BYTES = 500;
+
   /** Where the open tickets lie. */
   public enum Placement {
     /**
@@ -67,7 +71,8 @@ public record Tickets(
 
   /** Tickets up to the end of last month, with 30% repeats. */
   public static Tickets of(long rows, long seed, int months, Placement placement) {
-    return new Tickets(rows, seed, previousMonth(), months, 0.3, placement, false);
+    return new Tickets(
+        rows, seed, previousMonth(), months, 0.3, placement, false, USUAL_TEXT_BYTES);
   }
 
   public static YearMonth previousMonth() {
@@ -116,11 +121,11 @@ public record Tickets(
 
   private String body(long id, SplittableRandom random) {
     if (random.nextDouble() >= repeats) {
-      return TicketText.write("Order " + seed + "-" + id, random);
+      return TicketText.write("Order " + seed + "-" + id, textBytes, random);
     }
     int found = Arrays.binarySearch(ZIPF, random.nextDouble(ZIPF[FORMS - 1]));
     int form = found < 0 ? -found - 1 : found;
-    return TicketText.write("Form " + seed + "-" + form, randomFor(-1L - form));
+    return TicketText.write("Form " + seed + "-" + form, textBytes, randomFor(-1L - form));
   }
 
   private SplittableRandom randomFor(long id) {

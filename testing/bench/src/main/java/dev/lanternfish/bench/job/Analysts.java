@@ -131,7 +131,9 @@ final class Analysts {
       long id = Long.parseLong(row.get(0));
       checkState(
           id >= from
-              && Answers.to(prompt + id + ": " + tickets.get(id).body()).text().equals(row.get(1)),
+              && Answers.to(prompt + id + ": " + tickets.get(id).body())
+                  .text(rig.job.variant().answerTokens())
+                  .equals(row.get(1)),
           "ticket %s has a wrong answer",
           id);
     }

@@ -47,6 +47,13 @@ final class Rig implements AutoCloseable {
       gateway = new FakeModelClient(options.gateway);
     }
     gateway.configure(Map.of("quota", options.quota));
+    // Only what differs from the defaults, which any service with the same answers has.
+    if (options.variant().difficulty() > 0) {
+      gateway.configure(Map.of("difficulty", options.variant().difficulty()));
+    }
+    if (options.answerTokens > 0) {
+      gateway.configure(Map.of("answer_tokens", options.answerTokens));
+    }
     gateway.configure(
         Maps.transformValues(
             options.behavior,
@@ -66,7 +73,10 @@ final class Rig implements AutoCloseable {
       url = options.connect;
       password = Objects.requireNonNull(System.getenv("PGPASSWORD"), "PGPASSWORD is not set");
     }
-    job = options.prepared ? new OvernightJob(options.tickets()) : prepare();
+    job =
+        options.prepared
+            ? new OvernightJob(options.tickets(), "tickets", false, options.variant())
+            : prepare();
   }
 
   private OvernightJob prepare() throws SQLException {
@@ -82,6 +92,10 @@ final class Rig implements AutoCloseable {
       gateway.configure(Map.of("tokens_per_minute", options.tokensPerMinute));
       limits += ", tokens_per_minute = " + options.tokensPerMinute;
     }
+    if (options.tokenCounting != null && !options.tokenCounting.isEmpty()) {
+      gateway.configure(Map.of("token_counting", options.tokenCounting));
+      limits += ", token_counting = " + Sql.literal(options.tokenCounting);
+    }
     if (options.requestsPerMinute > 0) {
       gateway.configure(Map.of("requests_per_minute", options.requestsPerMinute));
       limits += ", requests_per_minute = " + options.requestsPerMinute;
@@ -91,11 +105,14 @@ final class Rig implements AutoCloseable {
     }
     try (Sql sql = connect()) {
       OvernightJob.defineModel(sql, gateway.url(), limits, options.packRows);
+      if (options.join) {
+        OvernightJob.loadAccounts(sql);
+      }
       if (tickets.placement() == Tickets.Placement.ONE_HOT_FILE) {
-        return new OvernightJob(tickets, files, true);
+        return new OvernightJob(tickets, files, true, options.variant());
       }
       OvernightJob.load(sql, files);
-      return new OvernightJob(tickets);
+      return new OvernightJob(tickets, "tickets", false, options.variant());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.job;
 
+import dev.lanternfish.cli.demo.OvernightJob.Variant;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.server.NodeMemory;
 import java.net.URI;
@@ -32,6 +33,21 @@ public final class RigOptions {
       description = "Only a few words in tickets before the last month.")
   boolean shortHistory;
 
+  @Option(names = "--text-bytes", description = "The mean length of a ticket's text.")
+  int textBytes = Tickets.USUAL_TEXT_BYTES;
+
+  @Option(names = "--join", description = "The job joins each ticket to a table of 1,000 rows.")
+  boolean join;
+
+  @Option(names = "--agreement", description = "Below 1, a learned proxy may choose labels.")
+  double agreement = 1;
+
+  @Option(names = "--difficulty", description = "The fake model's. With a proxy, 0 means hard.")
+  double difficulty;
+
+  @Option(names = "--answer-tokens", description = "The mean length of a summary.")
+  int answerTokens;
+
   @Option(names = "--seed", description = "New on each run unless given.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
@@ -49,6 +65,9 @@ public final class RigOptions {
 
   @Option(names = "--tokens-per-minute", description = "A token limit as well.")
   long tokensPerMinute;
+
+  @Option(names = "--token-counting", description = "The rule for that limit, on both sides.")
+  @Nullable String tokenCounting;
 
   @Option(names = "--requests-per-minute", description = "A limit for each minute as well.")
   long requestsPerMinute;
@@ -95,6 +114,11 @@ public final class RigOptions {
 
   Tickets tickets() {
     return new Tickets(
-        rows, seed, Tickets.previousMonth(), months, repeats, placement, shortHistory);
+        rows, seed, Tickets.previousMonth(), months, repeats, placement, shortHistory, textBytes);
+  }
+
+  Variant variant() {
+    boolean hard = agreement < 1 && difficulty == 0;
+    return new Variant(join, agreement, hard ? Variant.HARD : difficulty, answerTokens);
   }
 }
