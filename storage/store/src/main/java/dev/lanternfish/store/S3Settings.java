@@ -1,5 +1,16 @@
 package dev.lanternfish.store;
 
+import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.services.sts.StsClientBuilder;
+import software.amazon.awssdk.services.sts.StsClient;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import java.nio.file.Path;
+import static java.util.Objects.requireNonNullElse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.net.URI;
@@ -10,8 +21,9 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /**
- * How to reach S3. Only the {@code AWS_*} variables are read: no profile file, and no instance
- * metadata. Nothing is checked until an {@code s3://} name is used.
+ * How to reach S3, by the {@code AWS_*} variables. No profile file is read, and the instance
+ * metadata service is asked only if they say so. Nothing is checked until an {@code s3://} name is
+ * used.
  */
 public final class S3Settings {
   /** For a node or a test that uses no S3. */
@@ -37,18 +49,47 @@ public final class S3Settings {
     return region == null ? "us-east-1" : region;
   }
 
-  AwsCredentials credentials() {
+  /** A role's credentials are renewed before they expire. */
+  AwsCredentialsProvider credentials() {
     String key = first("AWS_ACCESS_KEY_ID");
     String secret = first("AWS_SECRET_ACCESS_KEY");
-    String token = first("AWS_SESSION_TOKEN");
-    if (key == null || secret == null) {
-      throw new SqlException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in every node's environment");
+    if (key != null && secret != null) {
+      String token = first("AWS_SESSION_TOKEN");
+      return StaticCredentialsProvider.create(
+          token == null
+              ? AwsBasicCredentials.create(key, secret)
+              : AwsSessionCredentials.create(key, secret, token));
     }
-    return token == null
-        ? AwsBasicCredentials.create(key, secret)
-        : AwsSessionCredentials.create(key, secret, token);
+    String role = first("AWS_ROLE_ARN");
+    String tokenFile = first("AWS_WEB_IDENTITY_TOKEN_FILE");
+    if (role != null && tokenFile != null) {
+      return webIdentity(role, Path.of(tokenFile));
+    }
+    if (first("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")
+        != null) {
+      return ContainerCredentialsProvider.builder().build();
+    }
+    if ("false".equalsIgnoreCase(first("AWS_EC2_METADATA_DISABLED"))) {
+      return InstanceProfileCredentialsProvider.builder().build();
+    }
+    throw new SqlException(
+        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+        "S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in every node's environment, or a role: for an EC2 instance's, set AWS_EC2_METADATA_DISABLED=false");
+  }
+
+  private AwsCredentialsProvider webIdentity(String role, Path tokenFile) {
+    StsClientBuilder sts =
+        StsClient.builder()
+            .region(Region.of(region()))
+            .credentialsProvider(AnonymousCredentialsProvider.create())
+            .httpClientBuilder(S3Store.http());
+    String url = first("AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL");
+    return StsWebIdentityTokenFileCredentialsProvider.builder()
+        .stsClient((url == null ? sts : sts.endpointOverride(URI.create(url))).build())
+        .roleArn(role)
+        .roleSessionName(requireNonNullElse(first("AWS_ROLE_SESSION_NAME"), "lanternfish"))
+        .webIdentityTokenFile(tokenFile)
+        .build();
   }
 
   private @Nullable String first(String... names) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import software.amazon.awssdk.utils.BinaryUtils;
+import com.google.common.hash.Hashing;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Throwables;
@@ -58,24 +60,14 @@ public final class S3Store implements ObjectStore {
   static S3Client client(S3Settings settings) {
     S3ClientBuilder builder =
         S3Client.builder()
-            .credentialsProvider(StaticCredentialsProvider.create(settings.credentials()))
+            .credentialsProvider(settings.credentials())
             .region(Region.of(settings.region()))
             .defaultsMode(DefaultsMode.STANDARD)
             // Many S3-compatible stores reject the SDK's trailing checksums.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(CONNECTIONS)
-                    .connectionTimeout(Duration.ofSeconds(3))
-                    .socketTimeout(Duration.ofSeconds(15))
-                    .expectContinueEnabled(false)
-                    .proxyConfiguration(
-                        ProxyConfiguration.builder()
-                            .useEnvironmentVariableValues(false)
-                            .useSystemPropertyValues(false)
-                            .build()))
+            .httpClientBuilder(http().maxConnections(CONNECTIONS))
             .overrideConfiguration(
                 options ->
                     options
@@ -89,6 +81,18 @@ public final class S3Store implements ObjectStore {
     URI endpoint = settings.endpoint();
     return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
         .build();
+  }
+
+  static Apache5HttpClient.Builder http() {
+    return Apache5HttpClient.builder()
+        .connectionTimeout(Duration.ofSeconds(3))
+        .socketTimeout(Duration.ofSeconds(15))
+        .expectContinueEnabled(false)
+        .proxyConfiguration(
+            ProxyConfiguration.builder()
+                .useEnvironmentVariableValues(false)
+                .useSystemPropertyValues(false)
+                .build());
   }
 
   @Override
@@ -119,7 +123,7 @@ public final class S3Store implements ObjectStore {
         uri(key),
         () ->
             client.putObject(
-                put -> put.bucket(bucket).key(prefix + key), RequestBody.fromBytes(content)));
+                put -> put.bucket(bucket).key(prefix + key).contentMD5(md5(content, content.length)), RequestBody.fromBytes(content)));
   }
 
   @Override
@@ -160,7 +164,7 @@ public final class S3Store implements ObjectStore {
           put ->
               put.bucket(bucket)
                   .key(prefix + key)
-                  .applyMutation(condition)
+                  .contentMD5(md5(content, content.length)).applyMutation(condition)
                   .overrideConfiguration(request -> request.putHeader("Connection", "close")),
           RequestBody.fromBytes(content));
       return true;
@@ -263,6 +267,12 @@ public final class S3Store implements ObjectStore {
     } catch (SdkException e) {
       throw failure("read", uri(key), e);
     }
+  }
+
+  /** The one checksum that every S3 store checks. A bucket with Object Lock demands one. */
+  @SuppressWarnings("deprecation")
+  static String md5(byte[] content, int length) {
+    return BinaryUtils.toBase64(Hashing.md5().hashBytes(content, 0, length).asBytes());
   }
 
   static <T> T request(String verb, String uri, Supplier<T> request) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.UUID;
+import java.util.Map;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,10 @@ final class S3Upload extends ObjectStore.Upload {
   private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
   private static final int PART_BYTES = 5 << 20;
 
+  /** Metadata that tells this upload's object from an earlier one under the same key. */
+  private static final String WRITER = "writer";
+
+  private final String writer = UUID.randomUUID().toString();
   private final S3Client client;
   private final String bucket;
   private final String key;
@@ -56,19 +62,26 @@ final class S3Upload extends ObjectStore.Upload {
   @Override
   public void finish() {
     if (uploadId == null) {
-      request(() -> client.putObject(put -> put.bucket(bucket).key(key), body()));
+      request(() -> client.putObject(put -> put.bucket(bucket).key(key).contentMD5(S3Store.md5(part, filled)), body()));
       return;
     }
     sendPart();
-    request(
-        () ->
-            client.completeMultipartUpload(
-                complete ->
-                    complete
-                        .bucket(bucket)
-                        .key(key)
-                        .uploadId(uploadId)
-                        .multipartUpload(upload -> upload.parts(parts))));
+    try {
+      request(
+          () ->
+              client.completeMultipartUpload(
+                  complete ->
+                      complete
+                          .bucket(bucket)
+                          .key(key)
+                          .uploadId(uploadId)
+                          .multipartUpload(upload -> upload.parts(parts))));
+    } catch (StoreException e) {
+      // If the reply was lost, the request that was sent again found the upload gone.
+      if (!isInPlace()) {
+        throw e;
+      }
+    }
     uploadId = null;
   }
 
@@ -88,10 +101,19 @@ final class S3Upload extends ObjectStore.Upload {
     }
   }
 
+  private boolean isInPlace() {
+    try {
+      return writer.equals(
+          client.headObject(head -> head.bucket(bucket).key(key)).metadata().get(WRITER));
+    } catch (SdkException e) {
+      return false;
+    }
+  }
+
   private void sendPart() {
     if (uploadId == null) {
       uploadId =
-          request(() -> client.createMultipartUpload(start -> start.bucket(bucket).key(key)))
+          request(() -> client.createMultipartUpload(start -> start.bucket(bucket).key(key).metadata(Map.of(WRITER, writer))))
               .uploadId();
     }
     int number = parts.size() + 1;
@@ -99,7 +121,7 @@ final class S3Upload extends ObjectStore.Upload {
         request(
                 () ->
                     client.uploadPart(
-                        send -> send.bucket(bucket).key(key).uploadId(uploadId).partNumber(number),
+                        send -> send.bucket(bucket).key(key).uploadId(uploadId).partNumber(number).contentMD5(S3Store.md5(part, filled)),
                         body()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());

@@ -7,47 +7,100 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.schema.TableSchema;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Objects;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 
 /** Finds other engines' Iceberg tables, for read_iceberg. */
 public final class ExternalTables {
   private static final Pattern NUMBERED =
       Pattern.compile("v?(\\d{1,18})(?:-[^/]*?)?(?:\\.gz)?\\.metadata\\.json");
 
+  /** How many files of each suspicious kind are read to find a second table in a folder. */
+  private static final int SAMPLED = 2;
+
+  private record Version(long number, String uri, Instant modified) {}
+
   private ExternalTables() {}
 
   /** Takes a metadata file, or a table's folder, whose highest-numbered metadata file is used. */
   public static ScanSource.Table open(Locations locations, MetadataFiles metadata, String path) {
-    String uri = path.endsWith(".metadata.json") ? path : newest(locations.resolve(path));
-    return new ScanSource.Table(path, TableSchema.of(metadata.reload(uri)).plainColumns(), uri);
+    String file =
+        path.endsWith(".metadata.json")
+            ? metadata.pin(path)
+            : current(locations.resolve(path), metadata);
+    return new ScanSource.Table(path, TableSchema.of(metadata.table(file)).plainColumns(), file);
   }
 
-  private static String newest(Location table) {
+  private static String current(Location folder, MetadataFiles metadata) {
+    List<Version> versions = versions(folder);
+    NavigableMap<Long, List<Version>> byNumber =
+        versions.stream()
+            .collect(Collectors.groupingBy(Version::number, TreeMap::new, Collectors.toList()));
+    List<Version> highest = byNumber.lastEntry().getValue();
+    String file = metadata.pin(highest.getFirst().uri());
+    TableMetadata table = metadata.table(file);
+    if (TableSchema.isOurs(table)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"%s\" is a Lanternfish table, whose folder also holds versions that were never committed: query it by name, or name a metadata file"
+              .formatted(folder.uri()));
+    }
+    if (highest.size() > 1) {
+      throw ambiguous("only the table's catalog knows which of these is current", highest);
+    }
+    // A table that is dropped and made again in the same folder counts from the start.
+    Stream<Version> latestWritten =
+        versions.stream().sorted(Comparator.comparing(Version::modified).reversed());
+    Stream<Version> repeatedNumbers =
+        byNumber.values().stream().filter(same -> same.size() > 1).flatMap(List::stream);
+    List<Version> suspects =
+        Stream.of(latestWritten, repeatedNumbers, byNumber.firstEntry().getValue().stream())
+            .flatMap(kind -> kind.limit(SAMPLED))
+            .filter(version -> !highest.contains(version))
+            .distinct()
+            .toList();
+    for (Version suspect : suspects) {
+      TableMetadata other = metadata.table(metadata.pin(suspect.uri()));
+      if (!Objects.equals(other.uuid(), table.uuid())
+          && other.lastUpdatedMillis() >= table.lastUpdatedMillis()) {
+        throw ambiguous("the folder holds two tables", List.of(highest.getFirst(), suspect));
+      }
+    }
+    return file;
+  }
+
+  private static List<Version> versions(Location table) {
     String folder = table.key().replaceFirst("/*$", "") + "/metadata/";
-    TreeMap<Long, List<String>> byNumber = new TreeMap<>();
+    List<Version> versions = new ArrayList<>();
     for (ObjectStore.Listed file : table.store().list(folder)) {
       Matcher name = NUMBERED.matcher(file.key().substring(folder.length()));
       if (name.matches()) {
-        byNumber
-            .computeIfAbsent(Long.parseLong(name.group(1)), _ -> new ArrayList<>())
-            .add(table.store().uri(file.key()));
+        String uri = table.store().uri(file.key());
+        versions.add(new Version(Long.parseLong(name.group(1)), uri, file.modified()));
       }
     }
-    if (byNumber.isEmpty()) {
+    if (versions.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_FILE, "\"" + table.uri() + "\" holds no Iceberg metadata");
     }
-    List<String> newest = byNumber.lastEntry().getValue();
-    if (newest.size() > 1) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "only the table's catalog knows which of these is current, so name one: "
-              + String.join(", ", newest));
-    }
-    return newest.getFirst();
+    return versions;
+  }
+
+  private static SqlException ambiguous(String reason, List<Version> files) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        reason
+            + ", so name one metadata file: "
+            + files.stream().map(Version::uri).collect(Collectors.joining(", ")));
   }
 }

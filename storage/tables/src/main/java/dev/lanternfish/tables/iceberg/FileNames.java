@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
+import dev.lanternfish.tables.io.Location;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -22,10 +23,10 @@ public record FileNames(long catalogVersion) {
   }
 
   String data(TableMetadata table) {
-    return table.location() + "/data/" + catalogVersion + "-" + UUID.randomUUID() + ".parquet";
+    return table.location() + "/data/" + catalogVersion + "-" + UUID.randomUUID() + Location.CHECKSUMMED + ".parquet";
   }
 
   String metadata(TableMetadata table, String name) {
-    return table.location() + "/metadata/" + catalogVersion + "-" + name;
+    return table.location() + "/metadata/" + catalogVersion + "-" + name.replace(".avro", Location.CHECKSUMMED + ".avro");
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import com.google.common.hash.Hashing;
+import java.util.regex.Pattern;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
@@ -24,6 +26,7 @@ public final class MetadataFiles implements FileIO {
   private static final long CACHED_BYTES = 32 << 20;
   private static final int CACHED_TABLES = 256;
   private static final int NEWEST_FORMAT = 3;
+  private static final Pattern PIN = Pattern.compile("#[0-9a-f]{32}$");
 
   private final transient Locations locations;
   private final transient Cache<String, byte[]> contents =
@@ -43,10 +46,38 @@ public final class MetadataFiles implements FileIO {
     return metadata == null ? parse(uri) : metadata;
   }
 
-  /** Reads past the cache: another engine may drop a table and reuse its file names. */
-  TableMetadata reload(String uri) {
-    contents.invalidate(uri);
-    return parse(uri);
+  /**
+   * Names a metadata file as it is now. Another engine may drop a table and reuse its file names,
+   * so the name that is planned with, and that workers remember, includes a hash of the content.
+   */
+  String pin(String uri) {
+    Location file = locations.resolve(uri);
+    byte[] content = file.store().get(file.key()).orElseThrow(() -> StoreException.missing(uri));
+    String pinned = pinned(uri, verified(file, content));
+    contents.put(pinned, content);
+    return pinned;
+  }
+
+  private static String pinned(String uri, byte[] content) {
+    return uri + "#" + Hashing.murmur3_128().hashBytes(content);
+  }
+
+  private byte[] load(String name) {
+    String uri = PIN.matcher(name).replaceFirst("");
+    Location file = locations.resolve(uri);
+    byte[] content = verified(file, file.read());
+    if (!uri.equals(name) && !pinned(uri, content).equals(name)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "\"" + uri + "\" was replaced after the statement began");
+    }
+    return content;
+  }
+
+  private static byte[] verified(Location file, byte[] content) {
+    if (file.promisesChecksums() && !MetadataChecksums.match(file.key(), content)) {
+      throw StoreException.damaged(file.uri(), null);
+    }
+    return content;
   }
 
   private TableMetadata parse(String uri) {
@@ -56,7 +87,7 @@ public final class MetadataFiles implements FileIO {
       metadata = TableMetadataParser.read(file);
     } catch (RuntimeException e) {
       throw new SqlException(
-          SqlState.DATA_CORRUPTED, "\"" + uri + "\" is not the metadata of an Iceberg table", e);
+          SqlState.DATA_CORRUPTED, "\"" + file.location() + "\" is not the metadata of an Iceberg table", e);
     }
     if (metadata.formatVersion() > NEWEST_FORMAT) {
       throw SqlException.unsupported("Iceberg format " + metadata.formatVersion());
@@ -75,11 +106,10 @@ public final class MetadataFiles implements FileIO {
   public InputFile newInputFile(String uri) {
     byte[] content = contents.getIfPresent(uri);
     if (content == null) {
-      Location location = locations.resolve(uri);
-      content = location.store().get(location.key()).orElseThrow(() -> StoreException.missing(uri));
+      content = load(uri);
       contents.put(uri, content);
     }
-    return new InMemoryInputFile(uri, content);
+    return new InMemoryInputFile(PIN.matcher(uri).replaceFirst(""), content);
   }
 
   @Override
@@ -138,7 +168,11 @@ public final class MetadataFiles implements FileIO {
     @Override
     public void close() {
       if (!stored) {
-        MetadataFiles.this.write(uri, bytes.toByteArray());
+        byte[] content = bytes.toByteArray();
+        if (locations.resolve(uri).promisesChecksums()) {
+          MetadataChecksums.mark(content);
+        }
+        MetadataFiles.this.write(uri, content);
         stored = true;
       }
     }

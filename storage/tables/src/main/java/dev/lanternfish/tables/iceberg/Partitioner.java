@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.iceberg;
 
+import dev.lanternfish.core.SqlState;
+import org.apache.iceberg.types.Types;
+import java.math.BigDecimal;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -32,13 +35,12 @@ final class Partitioner {
       int channel = schema.indexOf(source.name());
       Function<Object, Object> transform =
           ((Transform<Object, Object>) field.transform()).bind(source.type());
-      parts.add(
-          new Part(
-              channel,
-              schema.type(channel),
-              field.transform().toString().equals("hour")
-                  ? transform.compose(Partitioner::checkHour)
-                  : transform));
+      if (field.transform().toString().equals("hour")) {
+        transform = transform.compose(Partitioner::checkHour);
+      } else if (source.type() instanceof Types.DecimalType decimal) {
+        transform = transform.andThen(value -> checkFits(value, decimal, source.name()));
+      }
+      parts.add(new Part(channel, schema.type(channel), transform));
     }
   }
 
@@ -71,5 +73,15 @@ final class Partitioner {
       throw SqlException.unsupported("partitioning an infinite or very distant timestamp by hour");
     }
     return timestamp;
+  }
+
+  /** Truncating rounds down, which can give a negative number one more digit. */
+  private static Object checkFits(Object value, Types.DecimalType type, String column) {
+    if (value instanceof BigDecimal number && number.precision() > type.precision()) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "a row's partition, %s, is out of range for column \"%s\"".formatted(number, column));
+    }
+    return value;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import java.util.function.Supplier;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -18,6 +19,56 @@ import java.util.stream.Collectors;
 public record Location(ObjectStore store, String key) {
   private static final int MAX_FILES = 100_000;
   private static final int STREAM_BUFFER_BYTES = 1 << 20;
+
+  /** In the name of a table's file, it says that the file is damaged if it has no checksums. */
+  public static final String CHECKSUMMED = "-crc";
+
+  private static final Pattern PROMISING =
+      Pattern.compile("(?:.*/)?tables/[^/]+/\\w+/\\d+-[^/]+" + CHECKSUMMED + "\\w*\\.[a-z.]+");
+
+  public boolean promisesChecksums() {
+    return PROMISING.matcher(key).matches();
+  }
+
+  /** The whole of a file that must exist. */
+  public byte[] read() {
+    return store.require(key, () -> store.get(key));
+  }
+
+  /** Opens a file that must exist. */
+  public ObjectStore.Reader open() {
+    ObjectStore.Reader reader = insist(() -> store.open(key));
+    return new ObjectStore.Reader() {
+      @Override
+      public void readFully(long position, byte[] buffer, int offset, int length) {
+        insist(
+            () -> {
+              reader.readFully(position, buffer, offset, length);
+              return true;
+            });
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  private <T> T insist(Supplier<T> request) {
+    return store.require(
+        key,
+        () -> {
+          try {
+            return Optional.of(request.get());
+          } catch (StoreException e) {
+            if (e.state() != SqlState.UNDEFINED_FILE) {
+              throw e;
+            }
+            return Optional.empty();
+          }
+        });
+  }
 
   public String uri() {
     return store.uri(key);

@@ -19,14 +19,15 @@ public record Footer(
     MessageType schema,
     MessageColumnIO columns,
     List<BlockMetadata> rowGroups,
-    Optional<String> createdBy) {
-  static Footer of(ParquetMetadata metadata) throws IOException {
+    Optional<String> createdBy,
+    Optional<Checksums> checksums) {
+  static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
     MessageType schema = metadata.getFileMetaData().getSchema();
     return new Footer(
         schema,
         ParquetTypeUtils.getColumnIO(schema, schema),
         metadata.getBlocks().stream().filter(group -> group.rowCount() > 0).toList(),
-        Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()));
+        Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()), checksums);
   }
 
   /** The columns in their own types. One that has no SQL type is jsonb, and fails when read. */

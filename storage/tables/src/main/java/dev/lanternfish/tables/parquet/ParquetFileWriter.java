@@ -49,7 +49,7 @@ public final class ParquetFileWriter implements AutoCloseable {
   private static final long PIECE_BYTES = 256 << 10;
 
   private final ObjectStore.Upload upload;
-  private final CountingOutputStream counted;
+  private final ChecksummingStream out;
   private final List<BlockConversion> conversions = new ArrayList<>();
   private final ParquetWriter writer;
 
@@ -85,10 +85,10 @@ public final class ParquetFileWriter implements AutoCloseable {
         written.put(List.of(name), encoding.written());
       }
     }
-    counted = new CountingOutputStream(upload);
+    out = new ChecksummingStream(upload);
     writer =
         new ParquetWriter(
-            new KeptOpen(counted),
+            out,
             message.named("table"),
             written,
             OPTIONS,
@@ -116,7 +116,7 @@ public final class ParquetFileWriter implements AutoCloseable {
 
   /** The bytes that have left the writer: after {@link #finish}, the file's size. */
   public long writtenBytes() {
-    return counted.getCount();
+    return out.writtenBytes();
   }
 
   public long retainedBytes() {
@@ -127,10 +127,9 @@ public final class ParquetFileWriter implements AutoCloseable {
   public Footer finish() {
     try {
       writer.close();
-      upload.finish();
       return Footer.of(
           new ParquetMetadata(
-              writer.getFileMetaData(), new ParquetDataSourceId("new file"), Optional.empty()));
+              writer.getFileMetaData(), new ParquetDataSourceId("new file"), Optional.empty()), Optional.of(out.finish()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -139,20 +138,5 @@ public final class ParquetFileWriter implements AutoCloseable {
   @Override
   public void close() {
     upload.close();
-  }
-
-  /** Trino's writer closes its stream, which would discard the upload. */
-  private static final class KeptOpen extends FilterOutputStream {
-    KeptOpen(OutputStream out) {
-      super(out);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      out.write(bytes, offset, length);
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.ObjectStore;
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -21,12 +25,14 @@ public final class ParquetFiles {
   /** A chunk's metadata takes about a kilobyte of heap. */
   private static final int CACHED_COLUMN_CHUNKS = 24_000;
 
+  private static final int VERIFIED_AT_ONCE = 4 << 20;
+
   private final Locations locations;
   private final Cache<ScanSource.File, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_CHUNKS)
           .<ScanSource.File, Footer>weigher(
-              (_, footer) -> (footer.rowGroups().size() + 1) * footer.schema().getFieldCount())
+              (_, footer) -> (footer.rowGroups().size() + 1) * footer.schema().getFieldCount() + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
           .build();
 
   public ParquetFiles(Locations locations) {
@@ -36,17 +42,44 @@ public final class ParquetFiles {
   public Footer footer(ScanSource.File file) {
     Footer footer = footers.getIfPresent(file);
     if (footer == null) {
-      ParquetReaderOptions options = StoreDataSource.options().build();
-      try (StoreDataSource source = new StoreDataSource(locations, file, options)) {
-        footer =
-            Footer.of(
-                MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()));
-      } catch (IOException | RuntimeException e) {
-        throw failure(file, e);
-      }
+      footer = readFooter(file);
       footers.put(file, footer);
     }
     return footer;
+  }
+
+  /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
+  public void verify(ScanSource.File file, Consumer<byte[]> content) {
+    try (StoreDataSource source =
+        new StoreDataSource(
+            locations.resolve(file.uri()).open(),
+            file,
+            readFooter(file).checksums(),
+            StoreDataSource.options().build())) {
+      for (long start = 0; start < file.bytes(); start += VERIFIED_AT_ONCE) {
+        byte[] bytes = new byte[(int) Math.min(VERIFIED_AT_ONCE, file.bytes() - start)];
+        source.readInternal(start, bytes, 0, bytes.length);
+        content.accept(bytes);
+      }
+    }
+  }
+
+  private Footer readFooter(ScanSource.File file) {
+    ParquetReaderOptions options = StoreDataSource.options().build();
+    Location location = locations.resolve(file.uri());
+    try (ObjectStore.Reader reader = location.open()) {
+      TailReader tail = new TailReader(reader, file.bytes());
+      Optional<Checksums> checksums = Checksums.read(tail, file.bytes(), file.uri());
+      if (checksums.isEmpty() && location.promisesChecksums()) {
+        throw StoreException.damaged(file.uri(), null);
+      }
+      StoreDataSource source = new StoreDataSource(tail, file, checksums, options);
+      return Footer.of(
+          MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
+          checksums);
+    } catch (IOException | RuntimeException e) {
+      throw failure(file, e);
+    }
   }
 
   /** The file's row groups that start in the split's range. */

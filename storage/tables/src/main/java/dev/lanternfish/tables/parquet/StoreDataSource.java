@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import java.util.Optional;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.io.Location;
@@ -11,19 +12,24 @@ import io.trino.parquet.ParquetReaderOptions;
 
 /** An object of a store as Trino's reader wants it. */
 final class StoreDataSource extends AbstractParquetDataSource {
+  static final int FOOTER_READ_BYTES = 128 << 10;
+
   private final ObjectStore.Reader reader;
 
-  StoreDataSource(Locations locations, ScanSource.File file, ParquetReaderOptions options) {
+  StoreDataSource(
+      ObjectStore.Reader reader,
+      ScanSource.File file,
+      Optional<Checksums> checksums,
+      ParquetReaderOptions options) {
     super(new ParquetDataSourceId(file.uri()), file.bytes(), options);
-    Location location = locations.resolve(file.uri());
-    reader = location.store().open(location.key());
+    this.reader = checksums.map(sums -> sums.verifying(reader, file.uri())).orElse(reader);
   }
 
   static ParquetReaderOptions.Builder options() {
     return ParquetReaderOptions.builder()
         .withMaxBufferSize(DataSize.of(2, DataSize.Unit.MEGABYTE))
         .withMaxMergeDistance(DataSize.of(64, DataSize.Unit.KILOBYTE))
-        .withFooterReadSize(DataSize.of(128, DataSize.Unit.KILOBYTE))
+        .withFooterReadSize(DataSize.ofBytes(FOOTER_READ_BYTES))
         .withUseColumnIndex(false)
         .withBloomFilter(false);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.schema;
 
+import org.apache.iceberg.PartitionSpec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -44,15 +45,22 @@ public final class Pruning {
 
   private final Scan scan;
   private final TableSchema schema;
+  private final Comparisons comparisons;
 
-  private Pruning(Scan scan, TableSchema schema) {
+  private Pruning(Scan scan, TableSchema schema, List<PartitionSpec> specs) {
     this.scan = scan;
     this.schema = schema;
+    this.comparisons = new Comparisons(schema.iceberg(), specs);
   }
 
   public static Expression of(Scan scan, TableSchema schema) {
+    return of(scan, schema, List.of());
+  }
+
+  /** For a table's files, which are also ruled out by their partitions. */
+  public static Expression of(Scan scan, TableSchema schema, List<PartitionSpec> specs) {
     Expr filter = scan.filter();
-    return filter == null ? ANY : new Pruning(scan, schema).convert(filter);
+    return filter == null ? ANY : new Pruning(scan, schema, specs).convert(filter);
   }
 
   /** Which data files the filter admits by its conditions on the hidden file column. */
@@ -147,14 +155,14 @@ public final class Pruning {
       return ANY;
     }
     // Iceberg itself turns a long outside an int column's range into true or false.
-    return Expressions.predicate(
+    return comparisons.of(
         operation,
         name.get(),
         INTEGERS.contains(stored.kind()) ? value : IcebergTypes.value(stored, value));
   }
 
   /** Compares across date, timestamp and timestamptz, with room for any time zone and any hour. */
-  private static Expression compareMoments(
+  private Expression compareMoments(
       String name, SqlType stored, Operation operation, Expr.Constant constant, Set<Kind> kinds) {
     long unit = constant.type().kind() == Kind.DATE ? DAY : 1;
     long value = (Long) requireNonNull(constant.value());
@@ -166,10 +174,10 @@ public final class Pruning {
             + (kinds.contains(Kind.DATE) ? DAY : 0);
     long storedUnit = stored.kind() == Kind.DATE ? DAY : 1;
     Expression from =
-        Expressions.greaterThanOrEqual(
+        comparisons.of(Operation.GT_EQ,
             name, IcebergTypes.value(stored, Math.floorDiv(value * unit - slack, storedUnit)));
     Expression to =
-        Expressions.lessThanOrEqual(
+        comparisons.of(Operation.LT_EQ,
             name, IcebergTypes.value(stored, Math.floorDiv(value * unit + slack, storedUnit)));
     return switch (operation) {
       case GT, GT_EQ -> from;

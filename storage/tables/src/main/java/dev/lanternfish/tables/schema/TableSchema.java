@@ -46,6 +46,11 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());
   }
 
+  /** Whether Lanternfish wrote the table. */
+  public static boolean isOurs(TableMetadata metadata) {
+    return metadata.properties().keySet().stream().anyMatch(key -> key.startsWith(PROPERTY));
+  }
+
   public static TableColumn column(TableMetadata metadata, NestedField field) {
     String json = metadata.properties().get(PROPERTY + field.fieldId());
     Stored stored =
