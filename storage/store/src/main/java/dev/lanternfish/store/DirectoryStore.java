@@ -268,8 +268,8 @@ public final class DirectoryStore implements ObjectStore {
     return requireNonNull(path.getParent());
   }
 
-  static void sync(Path directory) throws IOException {
-    try (var channel = AsynchronousFileChannel.open(directory, StandardOpenOption.READ)) {
+  static void sync(Path path) throws IOException {
+    try (var channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.store;
 
 import static dev.lanternfish.store.DirectoryStore.failure;
+import static dev.lanternfish.store.DirectoryStore.sync;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -48,7 +49,7 @@ final class FileUpload extends ObjectStore.Upload {
   boolean publish(Naming naming) {
     boolean named = true;
     try {
-      out.getFD().sync();
+      sync(temporary);
       naming.apply(temporary, target);
     } catch (FileAlreadyExistsException e) {
       named = false;

@@ -1,10 +1,9 @@
 package dev.lanternfish.store;
 
-import software.amazon.awssdk.utils.BinaryUtils;
-import com.google.common.hash.Hashing;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.Patience;
@@ -19,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -37,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.BinaryUtils;
 
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3Store implements ObjectStore {
@@ -123,7 +122,9 @@ public final class S3Store implements ObjectStore {
         uri(key),
         () ->
             client.putObject(
-                put -> put.bucket(bucket).key(prefix + key).contentMD5(md5(content, content.length)), RequestBody.fromBytes(content)));
+                put ->
+                    put.bucket(bucket).key(prefix + key).contentMD5(md5(content, content.length)),
+                RequestBody.fromBytes(content)));
   }
 
   @Override
@@ -164,7 +165,8 @@ public final class S3Store implements ObjectStore {
           put ->
               put.bucket(bucket)
                   .key(prefix + key)
-                  .contentMD5(md5(content, content.length)).applyMutation(condition)
+                  .contentMD5(md5(content, content.length))
+                  .applyMutation(condition)
                   .overrideConfiguration(request -> request.putHeader("Connection", "close")),
           RequestBody.fromBytes(content));
       return true;

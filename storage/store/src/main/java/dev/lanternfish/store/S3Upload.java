@@ -1,11 +1,11 @@
 package dev.lanternfish.store;
 
-import java.util.UUID;
-import java.util.Map;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +62,11 @@ final class S3Upload extends ObjectStore.Upload {
   @Override
   public void finish() {
     if (uploadId == null) {
-      request(() -> client.putObject(put -> put.bucket(bucket).key(key).contentMD5(S3Store.md5(part, filled)), body()));
+      request(
+          () ->
+              client.putObject(
+                  put -> put.bucket(bucket).key(key).contentMD5(S3Store.md5(part, filled)),
+                  body()));
       return;
     }
     sendPart();
@@ -113,7 +117,10 @@ final class S3Upload extends ObjectStore.Upload {
   private void sendPart() {
     if (uploadId == null) {
       uploadId =
-          request(() -> client.createMultipartUpload(start -> start.bucket(bucket).key(key).metadata(Map.of(WRITER, writer))))
+          request(
+                  () ->
+                      client.createMultipartUpload(
+                          start -> start.bucket(bucket).key(key).metadata(Map.of(WRITER, writer))))
               .uploadId();
     }
     int number = parts.size() + 1;
@@ -121,7 +128,12 @@ final class S3Upload extends ObjectStore.Upload {
         request(
                 () ->
                     client.uploadPart(
-                        send -> send.bucket(bucket).key(key).uploadId(uploadId).partNumber(number).contentMD5(S3Store.md5(part, filled)),
+                        send ->
+                            send.bucket(bucket)
+                                .key(key)
+                                .uploadId(uploadId)
+                                .partNumber(number)
+                                .contentMD5(S3Store.md5(part, filled)),
                         body()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,26 @@ abstract class ObjectStoreContract {
     assertThat(store.putIfAbsent("key", ONE)).isTrue();
     assertThat(store.putIfAbsent("key", TWO)).isFalse();
     assertThat(store.get("key")).hasValue(ONE);
+  }
+
+  @Test
+  void eachValueOfACellHasOneSuccessor() {
+    assertThat(store.cell("a/cell")).isEmpty();
+    assertThat(store.swap("a/cell", null, "0")).isTrue();
+    assertThat(store.swap("a/cell", null, "other")).isFalse();
+    AtomicInteger wins = new AtomicInteger();
+    try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+      for (int i = 0; i < 100; i++) {
+        threads.execute(
+            () -> {
+              ObjectStore.Cell seen = store.cell("a/cell").orElseThrow();
+              if (store.swap("a/cell", seen, "" + (Integer.parseInt(seen.value()) + 1))) {
+                wins.incrementAndGet();
+              }
+            });
+      }
+    }
+    assertThat(store.cell("a/cell").orElseThrow().value()).isEqualTo("" + wins).isNotEqualTo("0");
   }
 
   @Test

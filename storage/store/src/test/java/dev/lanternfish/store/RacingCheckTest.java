@@ -61,4 +61,17 @@ class RacingCheckTest {
         .isInstanceOf(SqlException.class)
         .hasMessageContaining("would lose commits");
   }
+
+  @Test
+  void aStoreThatIgnoresIfMatchIsRefused() {
+    ObjectStore store =
+        new InMemoryStore() {
+          @Override
+          public boolean swap(String key, Cell expected, String value) {
+            return super.swap(key, cell(key).orElse(null), value);
+          }
+        };
+
+    assertThatThrownBy(() -> RacingCheck.verify(store)).hasMessageContaining("If-Match");
+  }
 }

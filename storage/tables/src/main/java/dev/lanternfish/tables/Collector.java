@@ -1,127 +1,157 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Replaced;
+import dev.lanternfish.tables.Retention.Pin;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableFiles;
 import io.micrometer.core.instrument.Metrics;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.CloseableIterable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files of failed writes, and those that only old versions of tables hold. Every
- * coordinator runs one. Clocks only choose how far to move the {@link Retention} horizon; what is
- * then deleted follows from the catalog alone.
+ * One sweep, which deletes the files of failed writes and those that only old versions hold. Clocks
+ * only choose how far to move the {@link Retention} horizons; what is then deleted follows from the
+ * catalog alone.
  */
 final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
-  /** How long a replaced version stays readable without a pin, for other engines too. */
-  static final Duration RETENTION = Duration.ofHours(24);
+  /** Our tables' folders that lack the store's mark: from format 1, or from a backup. */
+  private static final String ADOPTED = "collection/adopted";
 
-  private final Tables tables;
+  private record Adopted(Set<String> folders) {}
+
   private final Catalog catalog;
-  private final String pinKey = Retention.NODE_PINS + UUID.randomUUID();
+  private final ObjectStore store;
+  private final MetadataFiles files;
+  private final CatalogSnapshot newest;
+  private final Set<String> needed = new HashSet<>();
 
-  Collector(Tables tables, Catalog catalog) {
-    this.tables = tables;
+  /** Folders of which it is not known what they need. */
+  private final Set<String> unreadable = new HashSet<>();
+
+  /** Takes a version that the caller has just won, which alone proves that it is the newest. */
+  Collector(Catalog catalog, Storage storage, CatalogSnapshot newest) {
     this.catalog = catalog;
+    this.store = storage.store();
+    this.files = storage.metadata();
+    this.newest = newest;
   }
 
   /** Returns the number of files deleted. */
-  int collect(Instant now) {
-    renewPin();
-    long target = catalog.versionAt(now.minus(RETENTION));
-    AtomicBoolean moved = new AtomicBoolean();
-    CatalogSnapshot after =
-        catalog.commit(
-            newest -> {
-              Change change = Retention.advance(newest, target);
-              moved.set(!change.isEmpty());
-              return change;
-            });
-    // Only a commit that was won proves that no newer version exists.
-    return moved.get() ? sweep(after) : 0;
-  }
+  int sweep(long formerHorizon) {
+    List<Replaced<TableEntry>> replaced =
+        catalog.replacedSince(formerHorizon, newest, TableEntry.PREFIX, TableEntry.class);
+    Collection<TableEntry> current = TableEntry.all(newest);
+    current.forEach(this::keep);
+    replaced.stream()
+        .filter(old -> old.until() > Retention.horizon(newest, old.value().folder()))
+        .forEach(old -> keep(old.value()));
+    Retention.pins(newest).forEach(this::keep);
 
-  private void renewPin() {
-    OptionalLong oldest = tables.oldestOpenVersion();
-    catalog.commit(
-        newest -> {
-          if (oldest.isPresent()) {
-            return Change.NONE.put(pinKey, oldest.getAsLong());
-          }
-          return newest.contains(pinKey) ? Change.NONE.delete(pinKey) : Change.NONE;
-        });
-  }
-
-  private int sweep(CatalogSnapshot newest) {
-    long horizon = Retention.horizon(newest);
-    Set<String> needed = neededFiles(newest, horizon);
+    String mark = FileNames.storeMark(newest);
+    Set<String> adopted =
+        Stream.of(
+                adopted(newest).stream(),
+                current.stream().map(TableEntry::folder),
+                replaced.stream().map(old -> old.value().folder()))
+            .flatMap(folders -> folders)
+            .filter(folder -> !folder.startsWith(mark))
+            .collect(Collectors.toSet());
+    Set<Long> pinned =
+        Retention.pins(newest).stream().map(Pin::version).collect(Collectors.toSet());
     Predicate<String> garbage =
         key ->
-            FileNames.catalogVersion(key).orElse(Long.MAX_VALUE) < horizon
-                && !needed.contains(name(key));
-    ObjectStore store = tables.storage().store();
-    List<String> keys =
-        store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).filter(garbage).toList();
+            !needed.contains(key)
+                && FileNames.parse(key)
+                    .filter(
+                        file -> file.folder().startsWith(mark) || adopted.contains(file.folder()))
+                    .filter(file -> !unreadable.contains(file.folder()))
+                    .filter(file -> !pinned.contains(file.catalogVersion()))
+                    .filter(
+                        file -> file.catalogVersion() < Retention.horizon(newest, file.folder()))
+                    .isPresent();
+
+    List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
+    rememberAdopted(adopted, all);
+    List<String> keys = all.stream().filter(garbage).toList();
     keys.forEach(store::delete);
     store.discardUploads(FileNames.ROOT, garbage);
-    catalog.deleteBookmarks(version -> version < horizon);
+    catalog.deleteBookmarks(
+        version -> version < Retention.horizon(newest) && !pinned.contains(version));
+    // One horizon behind, which another coordinator's sweep may still be reading from.
+    catalog.pruneBefore(formerHorizon);
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
     return keys.size();
   }
 
-  /** The names of all that any table holds in any version from the horizon on. */
-  private Set<String> neededFiles(CatalogSnapshot newest, long horizon) {
-    Set<String> needed = new HashSet<>();
-    for (CatalogSnapshot version = newest; ; version = catalog.before(version)) {
-      for (TableEntry table : TableEntry.all(version)) {
-        if (needed.add(name(table.metadataLocation()))) {
-          addContents(table.metadataLocation(), needed);
-        }
-      }
-      if (version.version() == horizon) {
-        return needed;
-      }
+  private static Set<String> adopted(CatalogSnapshot catalog) {
+    return catalog.get(ADOPTED, Adopted.class).map(Adopted::folders).orElse(Set.of());
+  }
+
+  private void rememberAdopted(Set<String> adopted, List<String> keys) {
+    Set<String> inUse =
+        keys.stream()
+            .flatMap(key -> FileNames.parse(key).stream())
+            .map(FileNames.Parts::folder)
+            .filter(adopted::contains)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!inUse.equals(adopted(newest))) {
+      catalog.commit(_ -> Change.NONE.put(ADOPTED, new Adopted(inUse)));
     }
   }
 
-  private void addContents(String metadataLocation, Set<String> needed) {
-    MetadataFiles files = tables.storage().metadata();
-    TableMetadata table = files.table(metadataLocation);
-    for (Snapshot snapshot : table.snapshots()) {
-      needed.add(name(snapshot.manifestListLocation()));
-      for (ManifestFile manifest : snapshot.allManifests(files)) {
-        if (needed.add(name(manifest.path()))) {
-          try (CloseableIterable<String> paths =
-              ManifestFiles.readPaths(manifest, files, table.specsById())) {
-            paths.forEach(path -> needed.add(name(path)));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
+  private void keep(Pin pin) {
+    try {
+      TableEntry.all(catalog.snapshotAt(pin.version())).stream()
+          .filter(pin::holds)
+          .forEach(this::keep);
+    } catch (SqlException e) {
+      if (pin.folders() == null) {
+        throw e;
+      }
+      LOG.warn("Collecting nothing from the tables of a job: {}", e.getMessage());
+      unreadable.addAll(pin.folders());
+    }
+  }
+
+  private void keep(TableEntry entry) {
+    if (unreadable.contains(entry.folder()) || !need(entry.metadataLocation())) {
+      return;
+    }
+    try {
+      TableFiles table = new TableFiles(files, files.table(entry.metadataLocation()));
+      for (Snapshot snapshot : table.table().snapshots()) {
+        need(snapshot.manifestListLocation());
+        for (ManifestFile manifest : table.manifests(snapshot)) {
+          if (need(manifest.path())) {
+            table.dataFiles(manifest).forEach(file -> need(file.location()));
           }
         }
       }
+    } catch (SqlException e) {
+      LOG.warn("Collecting nothing from table {}: {}", entry.name(), e.getMessage());
+      unreadable.add(entry.folder());
     }
   }
 
-  /** File names are unique, and unlike whole paths do not depend on how a node spells the store. */
-  private static String name(String path) {
-    return path.substring(path.lastIndexOf('/') + 1);
+  private boolean need(String uri) {
+    return needed.add(FileNames.key(uri));
   }
 }

@@ -4,21 +4,41 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog keys that say which versions keep their files. The horizon is the oldest such
- * version. A transaction that began before it can no longer commit, so whatever it wrote is garbage
- * for certain, however long it was paused.
+ * version, and a vacuumed table may have a later one. A transaction that began before it can no
+ * longer commit, so whatever it wrote is garbage for certain, however long it was paused. A job's
+ * pin is the exception: it keeps one version of some tables, and the files written on it.
  */
 final class Retention {
-  static final String HORIZON = "collection/horizon";
+  /** How long a replaced version stays readable without a pin, for other engines too. */
+  static final Duration PERIOD = Duration.ofHours(24);
 
-  /** Versions that jobs hold until they let go. */
   static final String JOB_PINS = "pin/job/";
 
   /** The oldest version in use on each coordinator. These lapse unless they are renewed. */
   static final String NODE_PINS = "pin/node/";
+
+  private static final String HORIZON = "collection/horizon";
+  private static final String VACUUMS = "collection/vacuum/";
+
+  /**
+   * @param folders those of the tables that the job uses; null if that is not known
+   */
+  record Pin(long version, @Nullable Set<String> folders) {
+    boolean holds(TableEntry table) {
+      return folders == null || folders.contains(table.folder());
+    }
+  }
+
+  /** One table's horizon, which is short of the one asked for while a transaction is older. */
+  private record Vacuum(long wanted, long reached) {}
 
   private Retention() {}
 
@@ -26,17 +46,39 @@ final class Retention {
     return catalog.get(HORIZON, Long.class).orElse(CatalogSnapshot.ABSENT);
   }
 
-  static void requireKept(CatalogSnapshot catalog, long version) {
-    if (version < horizon(catalog)) {
+  static long horizon(CatalogSnapshot catalog, String folder) {
+    return Math.max(horizon(catalog), vacuumOf(catalog, folder).reached());
+  }
+
+  static Collection<Pin> pins(CatalogSnapshot catalog) {
+    return catalog.list(JOB_PINS, Pin.class).values();
+  }
+
+  static boolean isPinned(CatalogSnapshot catalog, long version) {
+    return pins(catalog).stream().anyMatch(pin -> pin.version() == version);
+  }
+
+  static void requireKept(long version, long horizon) {
+    if (version < horizon) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "snapshot too old: its files were collected while its coordinator was paused or cut off");
     }
   }
 
-  /** Moves the horizon as near to the target as the pins allow, and drops those that lapsed. */
-  static Change advance(CatalogSnapshot catalog, long target) {
-    long horizon = catalog.list(JOB_PINS, Long.class).values().stream().reduce(target, Math::min);
+  static Change vacuum(CatalogSnapshot catalog, String folder, long target) {
+    Vacuum before = vacuumOf(catalog, folder);
+    return Change.NONE.put(
+        VACUUMS + folder, new Vacuum(Math.max(before.wanted(), target), before.reached()));
+  }
+
+  /**
+   * Moves each horizon as near to its target as open transactions allow. Empty if none moves.
+   *
+   * @param oldestInUse no transaction on any coordinator is now older than this
+   */
+  static Change advance(CatalogSnapshot catalog, long target, long oldestInUse) {
+    long horizon = Math.min(target, oldestInUse);
     Change lapsed = Change.NONE;
     for (Map.Entry<String, Long> pin : catalog.list(NODE_PINS, Long.class).entrySet()) {
       String key = NODE_PINS + pin.getKey();
@@ -46,6 +88,31 @@ final class Retention {
         horizon = Math.min(horizon, pin.getValue());
       }
     }
-    return horizon > horizon(catalog) ? lapsed.put(HORIZON, horizon) : Change.NONE;
+    Change moved = horizon > horizon(catalog) ? Change.NONE.put(HORIZON, horizon) : Change.NONE;
+    for (Map.Entry<String, Vacuum> table : catalog.list(VACUUMS, Vacuum.class).entrySet()) {
+      Vacuum vacuum = table.getValue();
+      long reached = Math.min(vacuum.wanted(), oldestInUse);
+      if (vacuum.wanted() <= horizon(catalog)) {
+        lapsed = lapsed.delete(VACUUMS + table.getKey());
+      } else if (reached > vacuum.reached()) {
+        moved = moved.put(VACUUMS + table.getKey(), new Vacuum(vacuum.wanted(), reached));
+      }
+    }
+    return moved.isEmpty() ? moved : moved.and(lapsed);
+  }
+
+  /** A pin of format 1 is a bare version. */
+  static Change upgrade(CatalogSnapshot old) {
+    Change change = Change.NONE;
+    for (Map.Entry<String, Long> pin : old.list(JOB_PINS, Long.class).entrySet()) {
+      change = change.put(JOB_PINS + pin.getKey(), new Pin(pin.getValue(), null));
+    }
+    return change;
+  }
+
+  private static Vacuum vacuumOf(CatalogSnapshot catalog, String folder) {
+    return catalog
+        .get(VACUUMS + folder, Vacuum.class)
+        .orElse(new Vacuum(CatalogSnapshot.ABSENT, CatalogSnapshot.ABSENT));
   }
 }

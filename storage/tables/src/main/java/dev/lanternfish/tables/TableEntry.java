@@ -2,10 +2,13 @@ package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lanternfish.core.Json;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.iceberg.FileNames;
 import java.net.URLEncoder;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 
 /** What the catalog holds for a table: where its current Iceberg metadata file is. */
@@ -25,6 +28,19 @@ record TableEntry(TableName name, String metadataLocation) {
 
   static Collection<TableEntry> all(CatalogSnapshot catalog) {
     return catalog.list(PREFIX, TableEntry.class).values();
+  }
+
+  static List<TableEntry> putBy(Change change) {
+    return change.writes().entrySet().stream()
+        .filter(write -> write.getKey().startsWith(PREFIX))
+        .flatMap(write -> write.getValue().stream())
+        .map(json -> Json.MAPPER.convertValue(json, TableEntry.class))
+        .toList();
+  }
+
+  /** The name of the folder that has the table's files. It stays the same through renames. */
+  String folder() {
+    return FileNames.parse(FileNames.key(metadataLocation)).orElseThrow().folder();
   }
 
   Change put() {

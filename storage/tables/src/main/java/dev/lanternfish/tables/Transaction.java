@@ -4,9 +4,11 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.TableChange.Reliance;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.TableEditor;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -55,14 +58,15 @@ public final class Transaction implements AutoCloseable {
   private final TableEditor editor;
   private final TableMerge merge;
   private final List<Step> steps = new ArrayList<>();
+  private final Set<String> foldersUsed = new TreeSet<>();
   private List<TableChange> changes = List.of();
   private CatalogSnapshot base;
   private CatalogSnapshot view;
 
-  Transaction(Tables tables, Storage storage, CatalogSnapshot base) {
+  Transaction(Tables tables, Storage storage, CatalogSnapshot base, FileNames names) {
     this.tables = tables;
     this.storage = storage;
-    names = new FileNames(base.version());
+    this.names = names;
     editor = new TableEditor(storage.metadata(), names);
     merge = new TableMerge(storage.metadata(), editor);
     this.base = base;
@@ -103,12 +107,31 @@ public final class Transaction implements AutoCloseable {
   }
 
   public Optional<Table> table(TableName name) {
-    return table(view, name);
+    return find(name).map(entry -> new Table(entry, storage.metadata(), names));
+  }
+
+  /** A table as it was committed at a time, or in the snapshot if that is older. */
+  public Table tableAsOf(TableName name, Instant time) {
+    TableEntry entry = entry(name);
+    TableEntry committed = changeOf(name).before();
+    if (committed == null) {
+      throw TimeTravel.notKept(entry, "it did not exist yet");
+    }
+    Replaced<TableEntry> old = TimeTravel.find(tables.catalog(), base, committed, time);
+    tables.reach(this, old.until() - 1);
+    return new Table(
+        new TableEntry(name, old.value().metadataLocation()), storage.metadata(), names);
+  }
+
+  /** Once committed, keeps this snapshot of the tables that were looked up so far, for a job. */
+  public Change pin(String holder) {
+    return Change.NONE.put(
+        Retention.JOB_PINS + holder, new Retention.Pin(names.catalogVersion(), foldersUsed));
   }
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
     requireFree(view, name);
-    TableEntry entry = new TableEntry(name, editor.create(storage.store(), columns, options));
+    TableEntry entry = new TableEntry(name, editor.create(storage.store(), name, columns, options));
     record(name, TableChange.of(null, entry));
     return existing(name);
   }
@@ -234,7 +257,7 @@ public final class Transaction implements AutoCloseable {
         long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
         try {
           return tables.commit(
-              names.catalogVersion(),
+              names,
               newest -> {
                 // Kept, so that the next lost race starts from here.
                 changes = merged(newest, maxCost);
@@ -348,8 +371,10 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private Optional<Table> table(CatalogSnapshot catalog, TableName name) {
-    return TableEntry.find(catalog, name).map(entry -> new Table(entry, storage.metadata(), names));
+  private Optional<TableEntry> find(TableName name) {
+    Optional<TableEntry> entry = TableEntry.find(view, name);
+    entry.ifPresent(found -> foldersUsed.add(found.folder()));
+    return entry;
   }
 
   private Table existing(TableName name) {
@@ -357,7 +382,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private TableEntry entry(TableName name) {
-    return TableEntry.find(view, name).orElseThrow(() -> missing(name));
+    return find(name).orElseThrow(() -> missing(name));
   }
 
   private static SqlException missing(TableName name) {

@@ -11,15 +11,20 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.StoreIdentity;
+import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CollectorTest {
-  private Instant now = Instant.EPOCH;
+  private Instant now = Instant.now();
   private final ObjectStore store = new InMemoryStore(() -> now);
   private final Warehouse one = new Warehouse(store);
   private final Warehouse other = new Warehouse(store);
@@ -35,7 +40,7 @@ class CollectorTest {
     for (int hour = 0; hour < 72; hour += 6) {
       now = now.plus(Duration.ofHours(6));
       other.catalog.commit(_ -> Change.NONE.put("traffic", now));
-      Arrays.stream(coordinators).forEach(coordinator -> coordinator.tables.collectGarbage(now));
+      Arrays.stream(coordinators).forEach(coordinator -> coordinator.collect(now));
     }
   }
 
@@ -54,7 +59,7 @@ class CollectorTest {
     one.commit(transaction -> transaction.truncate(T));
     one.insert(List.of(row(3L)));
     now = now.plus(Duration.ofHours(23));
-    assertThat(one.tables.collectGarbage(now)).isZero();
+    assertThat(one.collect(now)).isZero();
 
     runForDays(one, other);
     assertThat(dataFiles()).isEqualTo(1);
@@ -104,7 +109,7 @@ class CollectorTest {
   void aCommitterPausedForDaysIsRefusedInsteadOfCommittingDeletedFiles() {
     try (Transaction paused = one.tables.begin()) {
       one.insert(paused, List.of(row(2L)));
-      one.tables.collectGarbage(now);
+      one.collect(now);
       runForDays(other);
       assertFails(paused::commit, SqlState.SERIALIZATION_FAILURE, "too old");
     }
@@ -116,8 +121,125 @@ class CollectorTest {
     try (Transaction running = one.tables.begin()) {
       one.insert(running, List.of(row(2L)));
       other.insert(List.of(row(3L)));
-      other.tables.collectGarbage(now.plus(Duration.ofDays(365)));
+      other.collect(now.plus(Duration.ofDays(365)));
       assertFails(running::commit, SqlState.SERIALIZATION_FAILURE, "too old");
+    }
+    assertThat(coldNode().read()).containsExactlyInAnyOrder(row(1L), row(3L));
+  }
+
+  @Test
+  void aJobKeepsOnlyItsOwnTablesAndWhatItWrote() {
+    TableName bystander = new TableName("public", "bystander");
+    one.commit(
+        transaction ->
+            transaction.create(bystander, List.of(column("id", SqlType.BIGINT)), Map.of()));
+    one.commit(
+        transaction ->
+            transaction.append(
+                bystander,
+                one.write(transaction.table(bystander).orElseThrow(), List.of(row(7L)))));
+    long version;
+    try (Transaction trial = one.tables.begin()) {
+      version = trial.catalog().version();
+      trial.table(T);
+      one.catalog.bookmark(version);
+      one.catalog.commit(_ -> trial.pin("nightly"));
+    }
+    List<WrittenFile> piece;
+    try (Transaction run = one.tables.beginAt(version)) {
+      piece = one.write(run.table(T).orElseThrow(), List.of(row(2L)));
+    }
+    one.write(one.table(), List.of(row(8L)));
+    other.commit(transaction -> transaction.drop(bystander));
+    other.commit(transaction -> transaction.truncate(T));
+    IntStream.range(0, 400).forEach(n -> other.catalog.commit(_ -> Change.NONE.put("traffic", n)));
+
+    runForDays(other);
+
+    assertThat(dataFiles()).isEqualTo(2);
+    assertThat(store.list("catalog/log/")).hasSizeLessThan(300);
+    Warehouse successor = coldNode();
+    try (Transaction resumed = successor.tables.beginAt(version)) {
+      assertThat(successor.read(resumed)).containsExactly(row(1L));
+      resumed.append(T, piece);
+      resumed.commit(_ -> Tables.unpin("nightly"));
+    }
+    runForDays(other);
+    assertThat(coldNode().read()).containsExactly(row(2L));
+    assertThat(dataFiles()).isEqualTo(1);
+    assertThat(store.list("catalog/bookmarks/")).isEmpty();
+  }
+
+  @Test
+  void anotherEnginesFilesAreNeverDeleted() {
+    String ours = FileNames.key(one.table().files().getFirst()).replaceFirst("/data/.*", "");
+    List<String> theirs =
+        List.of(
+            "tables/orders/data/00000-0-" + UUID.randomUUID() + ".parquet",
+            "tables/orders/metadata/0-first.metadata.json",
+            "tables/" + UUID.randomUUID() + "/data/1-" + UUID.randomUUID() + ".parquet",
+            ours + "/data/00000-0-" + UUID.randomUUID() + ".parquet");
+    theirs.forEach(key -> store.put(key, new byte[1]));
+    one.commit(transaction -> transaction.drop(T));
+
+    runForDays(one);
+
+    assertThat(store.list("tables/"))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactlyInAnyOrderElementsOf(theirs);
+  }
+
+  @Test
+  void aFolderFromBeforeTheStoreHadItsMarkIsCollectedToo() {
+    one.catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), store.uri("")).put());
+    one.commit(transaction -> transaction.drop(T));
+
+    runForDays(one);
+
+    assertThat(store.list("tables/")).isEmpty();
+  }
+
+  @Test
+  void aDamagedTableKeepsItsFilesAndStopsNoOthersCollection() {
+    TableName damaged = new TableName("public", "damaged");
+    one.commit(transaction -> transaction.rename(T, damaged));
+    store.list("tables/").stream()
+        .filter(file -> file.key().contains("-snap-"))
+        .forEach(file -> store.delete(file.key()));
+    createTable();
+    one.commit(transaction -> transaction.truncate(T));
+
+    runForDays(coldNode());
+    assertThat(dataFiles()).isEqualTo(1);
+
+    coldNode().commit(transaction -> transaction.drop(damaged));
+    runForDays(coldNode());
+    assertThat(dataFiles()).isZero();
+  }
+
+  @Test
+  void aVacuumWaitsForReadersAndThenDeletesAtOnce() {
+    try (Transaction reading = one.tables.begin()) {
+      one.commit(transaction -> transaction.truncate(T));
+      one.tables.retain(T, Duration.ZERO);
+      one.collect(now);
+      assertThat(coldNode().read(reading)).containsExactly(row(1L));
+    }
+
+    one.collect(now);
+
+    assertThat(dataFiles()).isZero();
+  }
+
+  @Test
+  void aWriterThatAVacuumDidNotHearOfCannotCommitDeletedFiles() {
+    try (Transaction unheard = one.tables.begin()) {
+      one.insert(unheard, List.of(row(2L)));
+      other.insert(List.of(row(3L)));
+      other.tables.retain(T, Duration.ZERO);
+      other.collect(now);
+
+      assertFails(unheard::commit, SqlState.SERIALIZATION_FAILURE, "too old");
     }
     assertThat(coldNode().read()).containsExactlyInAnyOrder(row(1L), row(3L));
   }

@@ -65,11 +65,13 @@ class TransactionTest {
     for (Consumer<Warehouse> change : changes) {
       String key = one.table().source().metadataLocation().substring(store.uri("").length());
       String tomorrow = "$1" + Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+      String ahead = key.replace("-crc", "-");
       store.put(
-          key,
+          ahead,
           new String(store.get(key).orElseThrow(), UTF_8)
               .replaceAll("((?:timestamp|updated)-ms\":)\\d+", tomorrow)
               .getBytes(UTF_8));
+      one.catalog.commit(_ -> new TableEntry(T, store.uri(ahead)).put());
       change.accept(new Warehouse(store));
     }
     assertThat(other.read()).containsExactlyInAnyOrder(row(1L, null), row(2L, null), row(3L, "c"));

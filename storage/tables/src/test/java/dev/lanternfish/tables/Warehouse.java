@@ -16,6 +16,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import io.trino.spi.connector.SourcePage;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +68,11 @@ final class Warehouse {
       work.accept(transaction);
       transaction.commit();
     }
+  }
+
+  /** Collects as a coordinator that hears from no other. */
+  int collect(Instant now) {
+    return tables.collectGarbage(now, tables::oldestOpenVersion);
   }
 
   void create(String partitioning, TableColumn... columns) {

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.catalog;
 
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.Tables;
 import java.util.List;
@@ -17,10 +16,7 @@ public final class Upgrade {
     return Migration.of(
         List.of(
             // Comes first, so that a copy is refused as it is.
-            old -> {
-              Tables.requireOwnFiles(old, store);
-              return Change.NONE;
-            },
+            old -> Tables.upgrade(old, store),
             ModelUpgrade::changeOf));
   }
 }

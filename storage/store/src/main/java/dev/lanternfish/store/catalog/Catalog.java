@@ -6,8 +6,10 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -113,18 +115,21 @@ public final class Catalog {
   private CatalogSnapshot walkBackTo(long version) {
     CatalogSnapshot current = snapshot();
     while (current.version() > version) {
-      current = before(current);
+      current = log.require(current.version(), current.lastEntry()).undoFrom(current);
     }
     return current;
   }
 
-  /** The version that was the newest at a time, by the store's clock, or else the oldest kept. */
+  /**
+   * The version that was the newest at a time, or else the oldest kept. An entry counts as that old
+   * only if both its writer's clock and the store's say so.
+   */
   public long versionAt(Instant time) {
     long high = snapshot().version();
     long low = reader.floor();
     while (low < high) {
       long middle = high - (high - low) / 2;
-      if (log.writtenAt(middle).isAfter(time)) {
+      if (log.writtenAt(middle).isAfter(time) || commitAt(middle).time().isAfter(time)) {
         high = middle - 1;
       } else {
         low = middle;
@@ -133,9 +138,22 @@ public final class Catalog {
     return low;
   }
 
-  /** The version before this one, which must not have been pruned. */
-  public CatalogSnapshot before(CatalogSnapshot snapshot) {
-    return log.lastEntryOf(snapshot).undoFrom(snapshot);
+  /** The commit that made a version, which must not have been pruned. */
+  public Commit commitAt(long version) {
+    return new Commit(log, version, log.require(version));
+  }
+
+  /** What the commits after a version, up to a snapshot, replaced under keys with a prefix. */
+  public <T> List<Replaced<T>> replacedSince(
+      long version, CatalogSnapshot upTo, String prefix, Class<T> type) {
+    List<Replaced<T>> replaced = new ArrayList<>();
+    UUID id = upTo.lastEntry();
+    for (long number = upTo.version(); number > version; number--) {
+      Entry entry = log.require(number, id);
+      replaced.addAll(new Commit(log, number, entry).replaced(prefix, type));
+      id = entry.previous();
+    }
+    return replaced;
   }
 
   /** Deletes the entries that are needed neither to start a node nor to go back to a version. */

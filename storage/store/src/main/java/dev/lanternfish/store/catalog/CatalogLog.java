@@ -57,10 +57,11 @@ final class CatalogLog {
     return Sealed.read(store.require(key, () -> store.get(key)), Entry.class, store.uri(key));
   }
 
-  Entry lastEntryOf(CatalogSnapshot snapshot) {
-    Entry entry = require(snapshot.version());
-    if (snapshot.lastEntry() != null && !entry.id().equals(snapshot.lastEntry())) {
-      throw foreign(snapshot.version());
+  /** The entry that its successor names, unless both have format 1. */
+  Entry require(long number, @Nullable UUID id) {
+    Entry entry = require(number);
+    if (id != null && !entry.id().equals(id)) {
+      throw foreign(number);
     }
     return entry;
   }

@@ -1,32 +1,74 @@
 package dev.lanternfish.tables.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.io.Location;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * Names the files of tables. Each name starts with the catalog version on which its transaction
- * began, which tells the collector, without any clock, whether it could still be committed.
+ * Names the files of tables. A folder's name starts with a mark of the store that made it. A file's
+ * starts with the catalog version on which its transaction began, which tells the collector,
+ * without any clock, whether it could still be committed.
+ *
+ * @param forJob whether the version is one that a job has pinned
  */
-public record FileNames(long catalogVersion) {
+public record FileNames(long catalogVersion, String storeMark, boolean forJob) {
   public static final String ROOT = "tables/";
   private static final Pattern NAME =
-      Pattern.compile(ROOT + "[^/]+/(?:data|metadata)/(\\d{1,18})-[^/]+");
+      Pattern.compile(ROOT + "([^/]+)/(?:data|metadata)/(0|[1-9]\\d{0,17})-[^/]+");
 
-  /** Empty for a key that this class did not make. */
-  public static OptionalLong catalogVersion(String key) {
+  /** What a key that this class could have made says. */
+  public record Parts(String folder, long catalogVersion) {}
+
+  public FileNames(CatalogSnapshot base, boolean forJob) {
+    this(base.version(), storeMark(base), forJob);
+  }
+
+  public static String storeMark(CatalogSnapshot catalog) {
+    UUID id = StoreIdentity.of(catalog).map(StoreIdentity::id).orElse(new UUID(0, 0));
+    return id.toString().substring(0, 8) + ".";
+  }
+
+  public static Optional<Parts> parse(String key) {
     Matcher name = NAME.matcher(key);
-    return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+    return name.matches()
+        ? Optional.of(new Parts(name.group(1), Long.parseLong(name.group(2))))
+        : Optional.empty();
+  }
+
+  /** The key of a table's file, however its writer spelled the store. */
+  public static String key(String uri) {
+    return uri.substring(uri.lastIndexOf("/" + ROOT) + 1);
+  }
+
+  /** Each run of a job gives its new table the same folder, where its earlier runs' files are. */
+  String folder(String table) {
+    UUID id =
+        forJob
+            ? UUID.nameUUIDFromBytes((catalogVersion + " " + table).getBytes(UTF_8))
+            : UUID.randomUUID();
+    return ROOT + storeMark + id;
   }
 
   String data(TableMetadata table) {
-    return table.location() + "/data/" + catalogVersion + "-" + UUID.randomUUID() + Location.CHECKSUMMED + ".parquet";
+    return name(table, "data", UUID.randomUUID() + Location.CHECKSUMMED + ".parquet");
   }
 
-  String metadata(TableMetadata table, String name) {
-    return table.location() + "/metadata/" + catalogVersion + "-" + name.replace(".avro", Location.CHECKSUMMED + ".avro");
+  String manifest(TableMetadata table, String name) {
+    return name(table, "metadata", name.replace(".avro", Location.CHECKSUMMED + ".avro"));
+  }
+
+  String metadata(TableMetadata table, byte[] content) {
+    return name(table, "metadata", UUID.randomUUID() + MetadataChecksums.suffix(content));
+  }
+
+  private String name(TableMetadata table, String kind, String rest) {
+    return table.location() + "/" + kind + "/" + catalogVersion + "-" + rest;
   }
 }

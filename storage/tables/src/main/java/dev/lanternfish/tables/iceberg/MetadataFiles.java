@@ -1,15 +1,15 @@
 package dev.lanternfish.tables.iceberg;
 
-import com.google.common.hash.Hashing;
-import java.util.regex.Pattern;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import java.io.ByteArrayOutputStream;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -87,7 +87,9 @@ public final class MetadataFiles implements FileIO {
       metadata = TableMetadataParser.read(file);
     } catch (RuntimeException e) {
       throw new SqlException(
-          SqlState.DATA_CORRUPTED, "\"" + file.location() + "\" is not the metadata of an Iceberg table", e);
+          SqlState.DATA_CORRUPTED,
+          "\"" + file.location() + "\" is not the metadata of an Iceberg table",
+          e);
     }
     if (metadata.formatVersion() > NEWEST_FORMAT) {
       throw SqlException.unsupported("Iceberg format " + metadata.formatVersion());

@@ -1,9 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
-import dev.lanternfish.core.SqlState;
-import org.apache.iceberg.types.Types;
-import java.math.BigDecimal;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.Times;
@@ -11,6 +9,7 @@ import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.spi.Page;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 

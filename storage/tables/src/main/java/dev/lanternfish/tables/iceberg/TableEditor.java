@@ -10,13 +10,13 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.WrittenFile;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
@@ -54,7 +54,8 @@ public final class TableEditor {
     this.names = names;
   }
 
-  public String create(ObjectStore store, List<TableColumn> columns, Map<String, String> options) {
+  public String create(
+      ObjectStore store, TableName name, List<TableColumn> columns, Map<String, String> options) {
     for (String option : options.keySet()) {
       if (!option.equals(PARTITIONING)) {
         throw new SqlException(
@@ -68,7 +69,7 @@ public final class TableEditor {
             schema.iceberg(),
             Partitioning.parse(options.getOrDefault(PARTITIONING, "").strip(), schema),
             SortOrder.unsorted(),
-            store.uri(FileNames.ROOT + UUID.randomUUID()),
+            store.uri(names.folder(name.toString())),
             schema.properties(PROPERTIES)));
   }
 
@@ -84,7 +85,7 @@ public final class TableEditor {
       }
     }
     return store(
-        notAfterNow(table)
+        withoutHistory(table)
             .updateSchema(after.iceberg())
             .replaceProperties(after.properties(table.properties())));
   }
@@ -153,34 +154,32 @@ public final class TableEditor {
 
   /** Only the new snapshot is kept: older ones live on in the catalog's older versions. */
   private String snapshot(TableMetadata table, Function<BaseTable, SnapshotUpdate<?>> change) {
-    Staging staging = new Staging(notAfterNow(table));
+    Staging staging = new Staging(withoutHistory(table));
     SnapshotUpdate<?> update = change.apply(new BaseTable(staging, table.uuid(), _ -> {}));
     update.scanManifestsWith(MoreExecutors.newDirectExecutorService());
     update.writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
     update.commit();
-    long current = staging.current().currentSnapshot().snapshotId();
-    return store(staging.current().removeSnapshotsIf(snapshot -> snapshot.snapshotId() != current));
+    return store(withoutHistory(staging.current()));
   }
 
   /**
-   * Iceberg refuses a version whose time is over a minute before the last one's, so a clock that
-   * once ran ahead would stop all writes. The catalog orders versions, so these times can be moved.
+   * Iceberg checks that the times in a table's logs never go back by a minute, so a clock that was
+   * stepped would fail the write. The catalog orders versions, so those logs are not kept.
    */
-  private static TableMetadata notAfterNow(TableMetadata table) {
-    long now = System.currentTimeMillis();
-    if (table.lastUpdatedMillis() <= now) {
-      return table;
-    }
+  private static TableMetadata withoutHistory(TableMetadata table) {
     ObjectNode json =
         Json.read(TableMetadataParser.toJson(table).getBytes(UTF_8), ObjectNode.class);
-    json.put("last-updated-ms", now).remove("metadata-log");
-    json.path("snapshot-log").forEach(entry -> ((ObjectNode) entry).put("timestamp-ms", now));
-    return TableMetadataParser.fromJson(json.toString());
+    json.remove(List.of("metadata-log", "snapshot-log"));
+    JsonNode current = json.path("current-snapshot-id");
+    json.withArrayProperty("snapshots")
+        .removeIf(snapshot -> !snapshot.path("snapshot-id").equals(current));
+    return TableMetadataParser.fromJson(json);
   }
 
   private String store(TableMetadata table) {
-    String uri = names.metadata(table, UUID.randomUUID() + ".metadata.json");
-    files.write(uri, TableMetadataParser.toJson(table).getBytes(UTF_8));
+    byte[] content = TableMetadataParser.toJson(table).getBytes(UTF_8);
+    String uri = names.metadata(table, content);
+    files.write(uri, content);
     return uri;
   }
 
@@ -214,7 +213,7 @@ public final class TableEditor {
 
     @Override
     public String metadataFileLocation(String name) {
-      return names.metadata(current, name);
+      return names.manifest(current, name);
     }
 
     @Override

@@ -76,7 +76,9 @@ public final class TableScanner implements Scanner {
   private List<FileScanTask> plan(Scan scan) {
     TableMetadata table = table(scan);
     Predicate<String> named = Pruning.files(scan);
-    return snapshots.matching(table, Pruning.of(scan, TableSchema.of(table), table.specs())).stream()
+    return snapshots
+        .matching(table, Pruning.of(scan, TableSchema.of(table), table.specs()))
+        .stream()
         .filter(task -> named.test(task.file().location()))
         .toList();
   }

@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class Checksums {
-  static final int BLOCK_BYTES = 32 << 10;
+  static final int BLOCK_BYTES = 16 << 10;
 
   /** What ends any Parquet file: Thrift's stop byte, the footer's length, and the magic number. */
   static final int END_BYTES = 9;

@@ -27,7 +27,8 @@ public record Footer(
         schema,
         ParquetTypeUtils.getColumnIO(schema, schema),
         metadata.getBlocks().stream().filter(group -> group.rowCount() > 0).toList(),
-        Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()), checksums);
+        Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()),
+        checksums);
   }
 
   /** The columns in their own types. One that has no SQL type is jsonb, and fails when read. */

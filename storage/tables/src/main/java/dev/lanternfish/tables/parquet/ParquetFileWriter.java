@@ -2,7 +2,6 @@ package dev.lanternfish.tables.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.CountingOutputStream;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -15,9 +14,7 @@ import io.trino.parquet.writer.ParquetWriterOptions;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.type.Type;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,7 +126,8 @@ public final class ParquetFileWriter implements AutoCloseable {
       writer.close();
       return Footer.of(
           new ParquetMetadata(
-              writer.getFileMetaData(), new ParquetDataSourceId("new file"), Optional.empty()), Optional.of(out.finish()));
+              writer.getFileMetaData(), new ParquetDataSourceId("new file"), Optional.empty()),
+          Optional.of(out.finish()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

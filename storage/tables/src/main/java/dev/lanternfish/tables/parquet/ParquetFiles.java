@@ -1,17 +1,16 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.tables.io.Location;
-import dev.lanternfish.store.StoreException;
-import dev.lanternfish.store.ObjectStore;
-import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
@@ -19,6 +18,7 @@ import io.trino.parquet.reader.MetadataReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Opens Parquet files, and remembers their footers, since a file is read a row group at a time. */
 public final class ParquetFiles {
@@ -32,7 +32,9 @@ public final class ParquetFiles {
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_CHUNKS)
           .<ScanSource.File, Footer>weigher(
-              (_, footer) -> (footer.rowGroups().size() + 1) * footer.schema().getFieldCount() + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
+              (_, footer) ->
+                  (footer.rowGroups().size() + 1) * footer.schema().getFieldCount()
+                      + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
           .build();
 
   public ParquetFiles(Locations locations) {

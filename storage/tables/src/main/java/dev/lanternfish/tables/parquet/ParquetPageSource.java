@@ -59,7 +59,9 @@ final class ParquetPageSource implements PageSource {
             .withMaxReadBlockSize(DataSize.ofBytes(PAGE_BYTES))
             .withMaxReadBlockRowCount(rowsInPage(rowGroups))
             .build();
-    source = new StoreDataSource(locations.resolve(file.uri()).open(), file, footer.checksums(), options);
+    source =
+        new StoreDataSource(
+            locations.resolve(file.uri()).open(), file, footer.checksums(), options);
     try {
       Map<List<String>, ColumnDescriptor> descriptors =
           ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());

@@ -1,18 +1,16 @@
 package dev.lanternfish.tables.parquet;
 
-import java.util.Optional;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.tables.io.Location;
-import dev.lanternfish.tables.io.Locations;
 import io.airlift.units.DataSize;
 import io.trino.parquet.AbstractParquetDataSource;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetReaderOptions;
+import java.util.Optional;
 
 /** An object of a store as Trino's reader wants it. */
 final class StoreDataSource extends AbstractParquetDataSource {
-  static final int FOOTER_READ_BYTES = 128 << 10;
+  static final int FOOTER_READ_BYTES = 112 << 10;
 
   private final ObjectStore.Reader reader;
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.schema;
 
-import org.apache.iceberg.PartitionSpec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -174,11 +174,15 @@ public final class Pruning {
             + (kinds.contains(Kind.DATE) ? DAY : 0);
     long storedUnit = stored.kind() == Kind.DATE ? DAY : 1;
     Expression from =
-        comparisons.of(Operation.GT_EQ,
-            name, IcebergTypes.value(stored, Math.floorDiv(value * unit - slack, storedUnit)));
+        comparisons.of(
+            Operation.GT_EQ,
+            name,
+            IcebergTypes.value(stored, Math.floorDiv(value * unit - slack, storedUnit)));
     Expression to =
-        comparisons.of(Operation.LT_EQ,
-            name, IcebergTypes.value(stored, Math.floorDiv(value * unit + slack, storedUnit)));
+        comparisons.of(
+            Operation.LT_EQ,
+            name,
+            IcebergTypes.value(stored, Math.floorDiv(value * unit + slack, storedUnit)));
     return switch (operation) {
       case GT, GT_EQ -> from;
       case LT, LT_EQ -> to;

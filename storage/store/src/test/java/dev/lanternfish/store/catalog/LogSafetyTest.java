@@ -1,0 +1,248 @@
+package dev.lanternfish.store.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Damage, false denials, pruning and limits. */
+class LogSafetyTest {
+  private final Set<String> denied = new HashSet<>();
+  private Runnable beforePut = () -> {};
+
+  private final ObjectStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          return denied.remove(key) ? Optional.empty() : super.get(key);
+        }
+
+        @Override
+        public Optional<Cell> cell(String key) {
+          return denied.remove(key) ? Optional.empty() : super.cell(key);
+        }
+
+        @Override
+        public <T> T require(String key, Supplier<Optional<T>> read) {
+          return super.require(key, () -> read.get().or(read));
+        }
+
+        @Override
+        public boolean putIfAbsent(String key, byte[] content) {
+          Runnable pause = beforePut;
+          beforePut = () -> {};
+          pause.run();
+          return super.putIfAbsent(key, content);
+        }
+      };
+
+  private final Catalog catalog = new Catalog(store);
+
+  private static int count(CatalogSnapshot snapshot) {
+    return snapshot.get("n", Integer.class).orElse(0);
+  }
+
+  private static void increment(Catalog catalog, int times) {
+    for (int i = 0; i < times; i++) {
+      catalog.commit(newest -> Change.NONE.put("n", count(newest) + 1));
+    }
+  }
+
+  private int countOnANewNode() {
+    return count(new Catalog(store).snapshot());
+  }
+
+  private static void assertFails(ThrowingCallable action, SqlState state, String words) {
+    assertThatThrownBy(action)
+        .hasMessageContaining(words)
+        .isInstanceOfSatisfying(
+            SqlException.class, failure -> assertThat(failure.state()).isEqualTo(state));
+  }
+
+  private void runAndPrune(int commits) {
+    Catalog other = new Catalog(store);
+    increment(other, commits);
+    other.pruneBefore(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aHoleAnywhereIsAnErrorAndSwallowsNoWrite() {
+    increment(catalog, 3);
+    for (int number = 1; number <= 3; number++) {
+      String key = CatalogLog.entryKey(number);
+      byte[] entry = store.get(key).orElseThrow();
+      store.delete(key);
+
+      assertFails(this::countOnANewNode, SqlState.UNDEFINED_FILE, key);
+      assertFails(() -> increment(new Catalog(store), 1), SqlState.UNDEFINED_FILE, key);
+
+      assertThat(store.putIfAbsent(key, entry)).isTrue();
+    }
+  }
+
+  @Test
+  void everyFlippedBitOfAnEntryIsNoticed() {
+    increment(catalog, 2);
+    String key = CatalogLog.entryKey(2);
+    byte[] sound = store.get(key).orElseThrow();
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      store.put(key, damaged);
+
+      assertThatThrownBy(this::countOnANewNode)
+          .isInstanceOf(SqlException.class)
+          .hasMessageContaining(key);
+    }
+  }
+
+  @Test
+  void anEntryFromAnotherCopyIsRefused() {
+    ObjectStore elsewhere = new InMemoryStore();
+    increment(new Catalog(elsewhere), 2);
+    increment(catalog, 2);
+    String key = CatalogLog.entryKey(2);
+    store.put(key, elsewhere.get(key).orElseThrow());
+
+    assertFails(this::countOnANewNode, SqlState.DATA_CORRUPTED, key);
+    assertFails(() -> catalog.snapshotAt(1), SqlState.DATA_CORRUPTED, key);
+  }
+
+  @Test
+  void aHeadThatIsMissingDamagedOrOlderIsAnError() {
+    increment(catalog, 1);
+    byte[] older = store.get(Head.KEY).orElseThrow();
+    increment(catalog, 1);
+
+    store.put(Head.KEY, older);
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "gone back");
+    store.put(Head.KEY, new String(older, UTF_8).replaceFirst("1", "3").getBytes(UTF_8));
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, Head.KEY);
+    store.delete(Head.KEY);
+    assertFails(catalog::snapshot, SqlState.UNDEFINED_FILE, Head.KEY);
+  }
+
+  @Test
+  void aReadDoesNotBelieveThatAnAcknowledgedCommitIsMissing() {
+    increment(catalog, 1);
+    increment(new Catalog(store), 2);
+    denied.addAll(Set.of(CatalogLog.entryKey(2), CatalogLog.entryKey(3), Head.KEY));
+
+    assertThat(count(catalog.snapshot())).isEqualTo(3);
+  }
+
+  @Test
+  void whatOneReadSawEveryLaterReadSees() {
+    increment(catalog, 1);
+    // Its writer died before it raised the head.
+    new CatalogLog(store).putIfAbsent(2, Entry.of(catalog.cached(), Change.NONE.put("n", 2)));
+    assertThat(countOnANewNode()).isEqualTo(2);
+    denied.add(CatalogLog.entryKey(2));
+
+    assertThat(count(catalog.snapshot())).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedCheckpointFallsBackOnAnOlderOneEvenAfterPruning() {
+    runAndPrune(550);
+    List<ObjectStore.Listed> checkpoints = store.list("catalog/checkpoints/");
+    store.put(checkpoints.getLast().key(), "{\"format\":2,\"cr".getBytes(UTF_8));
+    store.delete(checkpoints.get(1).key());
+
+    assertThat(countOnANewNode()).isEqualTo(550);
+
+    store.delete(checkpoints.getFirst().key());
+    assertFails(this::countOnANewNode, SqlState.DATA_CORRUPTED, "catalog/checkpoints/");
+  }
+
+  @Test
+  void pruningErasesOldValuesAndLeavesABlankThatStopsOlderNodes() {
+    catalog.commit(_ -> Change.NONE.put("password", "old verifier"));
+    catalog.commit(_ -> Change.NONE.delete("password"));
+
+    runAndPrune(548);
+
+    assertThat(store.list("catalog/log/")).hasSize(251);
+    assertThat(store.list(""))
+        .noneMatch(
+            file -> new String(store.get(file.key()).orElseThrow(), UTF_8).contains("verifier"));
+    assertThat(store.get(CatalogLog.entryKey(1))).hasValue("{\"format\":2}".getBytes(UTF_8));
+  }
+
+  @Test
+  void pruningKeepsTheWayBackToAVersion() {
+    increment(catalog, 550);
+
+    catalog.pruneBefore(120);
+
+    assertThat(count(new Catalog(store).snapshotAt(120))).isEqualTo(120);
+    assertThat(store.get(CatalogLog.entryKey(120))).isEmpty();
+  }
+
+  @Test
+  void aReaderThatSleptThroughPruningIgnoresALateEntry() {
+    increment(catalog, 5);
+    Entry late = Entry.of(catalog.cached(), Change.NONE.put("n", -1).put("ghost", true));
+    runAndPrune(500);
+    new CatalogLog(store).putIfAbsent(6, late);
+
+    assertThat(count(catalog.snapshot())).isEqualTo(505);
+    assertThat(catalog.snapshot().contains("ghost")).isFalse();
+  }
+
+  @Test
+  void aWriterThatWinsAPrunedNumberIsNotAcknowledged() {
+    increment(catalog, 5);
+    beforePut = () -> runAndPrune(500);
+
+    assertFails(() -> increment(catalog, 1), SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "paused");
+
+    increment(catalog, 1);
+    assertThat(countOnANewNode()).isEqualTo(506);
+  }
+
+  @Test
+  void whatCouldNotBeReadBackIsRefusedBeforeItIsWritten() {
+    Object nested = "";
+    for (int depth = 0; depth < 998; depth++) {
+      nested = List.of(nested);
+    }
+    for (Change change :
+        List.of(
+            Change.NONE.put("comment", "x".repeat(20_000_001)),
+            Change.NONE.put("k".repeat(60_000), 1),
+            Change.NONE.put("options", Map.of("k".repeat(60_000), 1)),
+            Change.NONE.put("deep", nested))) {
+      assertFails(() -> catalog.commit(_ -> change), SqlState.PROGRAM_LIMIT_EXCEEDED, "definition");
+    }
+    assertThat(store.list("")).isEmpty();
+  }
+
+  @Test
+  void longTextsCannotFillTheCatalogForOthers() {
+    String text = "x".repeat(SizeLimits.MAX_VALUE_BYTES - 100);
+    IntStream.range(0, 3).forEach(n -> catalog.commit(_ -> Change.NONE.put("text" + n, text)));
+
+    assertFails(
+        () -> catalog.commit(_ -> Change.NONE.put("more", text)),
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "48 MB");
+
+    catalog.commit(_ -> Change.NONE.put("small", "x".repeat(1_000)));
+    catalog.commit(_ -> Change.NONE.delete("text0"));
+    assertThat(new Catalog(store).snapshot().list("", String.class)).hasSize(3);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.lanternfish.tables.iceberg;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.StoreException;
+import java.io.IOException;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/** Reads the levels of a table's tree of files. An error names the file that could not be read. */
+public record TableFiles(MetadataFiles files, TableMetadata table) {
+  public List<ManifestFile> manifests(Snapshot snapshot) {
+    try {
+      return snapshot.allManifests(files);
+    } catch (RuntimeException e) {
+      throw failure(snapshot.manifestListLocation(), e);
+    }
+  }
+
+  public List<DataFile> dataFiles(ManifestFile manifest) {
+    try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, files, table.specsById())) {
+      return Lists.newArrayList(reader);
+    } catch (IOException | RuntimeException e) {
+      throw failure(manifest.path(), e);
+    }
+  }
+
+  private static SqlException failure(String uri, Exception cause) {
+    return cause instanceof SqlException named ? named : StoreException.damaged(uri, cause);
+  }
+}

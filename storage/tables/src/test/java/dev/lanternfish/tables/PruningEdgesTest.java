@@ -1,0 +1,140 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static dev.lanternfish.tables.Warehouse.scanAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.store.InMemoryStore;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PruningEdgesTest {
+  private static final long HOUR = TimeUnit.HOURS.toMicros(1);
+  private static final Map<String, IntPredicate> OPERATORS =
+      Map.of(
+          "<", order -> order < 0,
+          "<=", order -> order <= 0,
+          "=", order -> order == 0,
+          ">=", order -> order >= 0,
+          ">", order -> order > 0);
+
+  private final Warehouse warehouse = new Warehouse(new InMemoryStore());
+
+  private List<List<Object>> read(Expr filter) {
+    return warehouse.read(scanAll(warehouse.table().source(), filter));
+  }
+
+  private static Expr compare(Expr left, String operator, Object value) {
+    return new Expr.Call(
+        operator, List.of(left, new Expr.Constant(left.type(), value)), SqlType.BOOLEAN);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INTEGER   | x
+          INTEGER   | truncate(x, 10)
+          INTEGER   | truncate(x, 999999999)
+          INTEGER   | bucket(x, 4)
+          BIGINT    | truncate(x, 10)
+          BIGINT    | truncate(x, 7)
+          TIMESTAMP | hour(x)
+          TIMESTAMP | day(x)
+          TIMESTAMP | month(x)
+          TIMESTAMP | year(x)
+          DATE      | day(x)
+          DATE      | month(x)
+          DATE      | year(x)
+          """)
+  void noRowIsPrunedNearTheEndsOfItsType(Kind kind, String partitioning) {
+    SqlType type = SqlType.of(kind);
+    long most = kind == Kind.INTEGER || kind == Kind.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    long lastHour = Integer.MAX_VALUE * HOUR;
+    List<Long> values =
+        LongStream.of(
+                0,
+                5,
+                1L << 30,
+                lastHour - HOUR,
+                lastHour + HOUR,
+                most - 9,
+                most - 7,
+                most - 1,
+                most)
+            .filter(value -> value <= most)
+            .flatMap(value -> LongStream.of(value, -value - 1))
+            .boxed()
+            .toList();
+    List<Long> stored =
+        values.stream()
+            .filter(
+                value ->
+                    !partitioning.startsWith("hour") || (value < lastHour && value > -lastHour))
+            .toList();
+    warehouse.create(partitioning, column("x", type));
+    stored.forEach(value -> warehouse.insert(List.of(row(value))));
+
+    for (long constant : values) {
+      OPERATORS.forEach(
+          (operator, holds) ->
+              assertThat(read(compare(new Expr.ColumnRef(0, type), operator, constant)))
+                  .as("x %s %d", operator, constant)
+                  .containsAll(
+                      stored.stream()
+                          .filter(value -> holds.test(Long.compare(value, constant)))
+                          .map(value -> row(value))
+                          .toList()));
+    }
+    assertThat(read(compare(new Expr.ColumnRef(0, type), "<", 0L))).hasSize(stored.size() / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-15, -12, 14, 15})
+  void aTimestampMayEqualAnInstantInAnyZone(int offsetHours) {
+    warehouse.create("hour(x)", column("x", SqlType.TIMESTAMP));
+    warehouse.insert(List.of(row(0L)));
+    Expr instant =
+        new Expr.Special(
+            Expr.Form.CAST, List.of(new Expr.ColumnRef(0, SqlType.TIMESTAMP)), SqlType.TIMESTAMPTZ);
+
+    assertThat(read(compare(instant, "=", offsetHours * HOUR))).hasSize(1);
+    assertThat(read(compare(instant, "=", 48 * HOUR))).isEmpty();
+  }
+
+  @Test
+  void aNullBesideAValueTooLongForBoundsIsFound() {
+    warehouse.create("", column("x", SqlType.TEXT));
+    warehouse.insert(List.of(row("w".repeat(100_000)), row((Object) null)));
+    Expr isNull =
+        new Expr.Special(
+            Expr.Form.IS_NULL, List.of(new Expr.ColumnRef(0, SqlType.TEXT)), SqlType.BOOLEAN);
+
+    assertThat(read(isNull)).contains(row((Object) null));
+  }
+
+  @Test
+  void aPartitionThatDoesNotFitItsTypeIsNamed() {
+    warehouse.create("truncate(x, 500)", column("x", SqlType.numeric(4, 2)));
+
+    assertFails(
+        () -> warehouse.insert(List.of(row(new BigDecimal("-99.99")))),
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "-100.00");
+  }
+}

@@ -1,0 +1,91 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static dev.lanternfish.tables.Warehouse.scanAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Folders and file names that do not say by themselves which Iceberg table is meant. */
+class RecreatedTableTest {
+  private final ObjectStore store = new InMemoryStore();
+  private final Warehouse coordinator = new Warehouse(store);
+
+  private ScanSource createUnderTheSameName(SqlType type, Object value) {
+    var table = new ExternalTable(store, TableSchema.create(List.of(column("id", type))));
+    table.append(List.of(row(value)));
+    return coordinator.files("iceberg", table.metadataLocation());
+  }
+
+  private List<List<Object>> readOn(Warehouse worker, ScanSource source) {
+    Scan scan = scanAll(source, null);
+    Split split = coordinator.storage.splits(scan).getFirst();
+    return Warehouse.drain(worker.storage.open(scan, split), scan.types());
+  }
+
+  @Test
+  void aWorkerSeesTheNewTableUnderAnOldName() {
+    Warehouse worker = new Warehouse(store);
+    ScanSource old = createUnderTheSameName(SqlType.INTEGER, 1L);
+    assertThat(readOn(worker, old)).containsExactly(row(1L));
+
+    assertThat(readOn(worker, createUnderTheSameName(SqlType.TEXT, "new")))
+        .containsExactly(row("new"));
+    assertFails(
+        () -> readOn(new Warehouse(store), old), SqlState.SERIALIZATION_FAILURE, "was replaced");
+  }
+
+  @Test
+  void aDroppedTableIsNotTakenForItsSuccessor(@TempDir Path directory) throws Exception {
+    Python.run(
+        directory,
+        """
+        import os, pyarrow
+        from pyiceberg.catalog.sql import SqlCatalog
+        catalog = SqlCatalog('other', uri='sqlite:///catalog.db', warehouse='file://' + os.getcwd())
+        catalog.create_namespace('n')
+        for folder, appends in ('shorter', (3, 1)), ('longer', (1, 3)):
+            for generation, count in enumerate(appends):
+                rows = pyarrow.table({'generation': [generation]})
+                table = catalog.create_table('n.t', rows.schema, location='file://' + os.path.abspath(folder))
+                for _ in range(count):
+                    table.append(rows)
+                catalog.drop_table('n.t')""");
+    Warehouse reader = new Warehouse(new DirectoryStore(directory));
+
+    assertFails(
+        () -> reader.files("iceberg", directory.resolve("shorter")),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "two tables");
+    assertThat(reader.read(reader.files("iceberg", directory.resolve("longer"))))
+        .containsExactly(row(1L), row(1L), row(1L));
+  }
+
+  @Test
+  void ourOwnFolderDoesNotShowRowsThatWereRolledBack() {
+    coordinator.create("", column("id", SqlType.BIGINT));
+    try (Transaction rolledBack = coordinator.tables.begin()) {
+      coordinator.insert(rolledBack, List.of(row(1L)));
+    }
+    Table table = coordinator.table();
+
+    assertFails(
+        () -> coordinator.files("iceberg", table.metadata().location()),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "query it by name");
+    assertThat(coordinator.read(coordinator.files("iceberg", table.metadataLocation()))).isEmpty();
+  }
+}
