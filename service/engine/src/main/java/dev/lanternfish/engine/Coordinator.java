@@ -123,6 +123,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   public void start(String administratorPassword) {
     Bootstrap.ensure(services.catalog(), administratorPassword);
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
+    tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));

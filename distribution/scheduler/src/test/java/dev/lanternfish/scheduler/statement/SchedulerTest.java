@@ -211,6 +211,26 @@ class SchedulerTest {
   }
 
   @Test
+  void aReplayedWriteDropsTheFilesOfTheLostAttempt() {
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    addWorker().beforeDataFile = stuck::join;
+    addWorker().beforeDataFile =
+        () -> {
+          stuck.complete(null);
+          released.join();
+          cutOff();
+        };
+    TableWrite write = new TableWrite(numbers, create(COPY).writeTarget());
+    // A node above the write makes it a plan that is replayed whole.
+    Execution execution = start(write, root -> new Limit(root, 0, Limit.ALL));
+    CompletableFuture<List<List<Object>>> files = read(execution, write.types());
+    eventually().until(() -> execution.stats().rowsByNode().getLast().getFirst() > 0);
+    released.complete(null);
+
+    assertCopied(files);
+  }
+
+  @Test
   void aQueryLeavesAWorkerWhoseStoreNeverAnswers() {
     CompletableFuture<Void> stuck = new CompletableFuture<>();
     addWorker().beforeDataFile =

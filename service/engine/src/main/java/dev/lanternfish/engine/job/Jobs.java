@@ -26,10 +26,16 @@ import org.slf4j.LoggerFactory;
  * their holder. It also takes over the jobs whose holders no longer claim them.
  */
 public final class Jobs {
-  /** How often {@link #reconcile} and {@link #watchHolders} must be called. */
+  /**
+   * How often {@link #reconcile}, {@link #confirmWithoutStore} and {@link #watchHolders} must be
+   * called.
+   */
   public static final Duration INTERVAL = Duration.ofMillis(300);
 
-  /** A holder that has not read the catalog for this long may have missed a cancel, and pauses. */
+  /**
+   * A holder that has not known for this long that its catalog is the newest may have missed a
+   * cancel, and pauses.
+   */
   private static final Duration FRESHNESS = Duration.ofMillis(2500);
 
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
@@ -39,10 +45,15 @@ public final class Jobs {
   private static final Method<String, Boolean> CHANGED =
       new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
 
+  private static final Method<Boolean, Long> VERSION =
+      new Method<>("jobs.version", Boolean.class, Long.class, Coordinators.TIMEOUT);
+
   private final Services services;
   private final Map<String, JobRun> runs = new ConcurrentHashMap<>();
   private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
+  private volatile long vouchedNanos = confirmedNanos;
+  private volatile long appliedVersion = -1;
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
   private boolean closed;
@@ -51,26 +62,50 @@ public final class Jobs {
     this.services = services;
     services.coordinators().answer(CLAIMS, _ -> claims());
     services.coordinators().answer(CHANGED, this::applyChange);
+    services.coordinators().answer(VERSION, _ -> services.catalog().cached().version());
   }
 
   /** Reads the catalog, stops the runs that lost their jobs, and starts those that are missing. */
   public void reconcile() {
     long asked = System.nanoTime();
     services.catalog().snapshot();
-    synchronized (this) {
-      List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
-      for (JobRun run : runs.values()) {
-        if (held.stream().noneMatch(job -> job.isHeldBy(run.job()))) {
-          run.stop(JobEntry.superseded());
-          if (!run.isAlive()) {
-            runs.remove(run.job().name());
-          }
+    apply();
+    confirmedNanos = asked;
+  }
+
+  /** Acts on the newest catalog that this coordinator has. */
+  private synchronized void apply() {
+    List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
+    for (JobRun run : runs.values()) {
+      if (held.stream().noneMatch(job -> job.isHeldBy(run.job()))) {
+        run.stop(JobEntry.superseded());
+        if (!run.isAlive()) {
+          runs.remove(run.job().name());
         }
       }
-      confirmedNanos = asked;
-      if (!closed) {
-        held.forEach(this::ensureRunning);
-      }
+    }
+    appliedVersion = listedVersion;
+    if (!closed) {
+      held.forEach(this::ensureRunning);
+    }
+  }
+
+  /**
+   * Keeps the calls going while the store does not answer. Only coordinators commit, so if none of
+   * them knows a newer catalog, nothing has been cancelled or revoked.
+   */
+  public void confirmWithoutStore() {
+    long asked = System.nanoTime();
+    if (runs.isEmpty() || asked - confirmedNanos < INTERVAL.multipliedBy(2).toNanos()) {
+      return;
+    }
+    apply();
+    long applied = appliedVersion;
+    Coordinators coordinators = services.coordinators();
+    var versions =
+        coordinators.peers().stream().map(peer -> coordinators.ask(peer, VERSION, true)).toList();
+    if (versions.stream().allMatch(known -> known.join().orElse(Long.MAX_VALUE) <= applied)) {
+      vouchedNanos = asked;
     }
   }
 
@@ -79,6 +114,10 @@ public final class Jobs {
     Coordinators coordinators = services.coordinators();
     List<JobEntry> others = runningJobs().stream().filter(job -> !isOurs(job)).toList();
     others.stream().map(JobEntry::holder).distinct().forEach(this::askForClaims);
+    // While the store is down nobody claims a job, and that is no holder's fault.
+    if (!readsCatalog()) {
+      return;
+    }
     takeovers
         .due(others, new Takeovers.View(coordinators.isKeeper(), coordinators.peers()))
         .forEach(this::takeOver);
@@ -206,12 +245,16 @@ public final class Jobs {
 
   private JobEntry[] claims() {
     return runs.values().stream()
-        .filter(run -> isFresh() && run.isAlive())
+        .filter(run -> readsCatalog() && run.isAlive())
         .map(run -> run.job().withProgress(run.progress()))
         .toArray(JobEntry[]::new);
   }
 
   private boolean isFresh() {
+    return readsCatalog() || System.nanoTime() - vouchedNanos < FRESHNESS.toNanos();
+  }
+
+  private boolean readsCatalog() {
     return System.nanoTime() - confirmedNanos < FRESHNESS.toNanos();
   }
 

@@ -1,0 +1,141 @@
+package dev.lanternfish.engine.job;
+
+import com.google.common.base.Defaults;
+import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.cluster.ControlPlane;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import io.trino.spi.Page;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator whose plans give no rows and end when the test says so. It runs none of its
+ * periodic tasks, so it learns of a change only when it is told or reads the catalog for a commit.
+ */
+final class ScriptedCoordinator implements AutoCloseable {
+  final Catalog catalog;
+  private final BlockingQueue<Plan> started = new LinkedBlockingQueue<>();
+  private final Transport transport = new Transport("test", 1);
+  private final RpcServer rpc;
+  private final ControlPlane cluster;
+  private final Coordinator coordinator;
+
+  /** One that has been started. */
+  static final class Plan implements Execution {
+    final StatementContext context;
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+    volatile long calls;
+
+    Plan(StatementContext context) {
+      this.context = context;
+    }
+
+    @Override
+    public void want(long totalRows) {}
+
+    @Override
+    public @Nullable Page nextPage() {
+      end.join();
+      return null;
+    }
+
+    @Override
+    public void cancel(SqlException reason) {
+      end.completeExceptionally(reason);
+    }
+
+    @Override
+    public ExecutionStats stats() {
+      return new ExecutionStats(
+          false,
+          Optional.empty(),
+          0,
+          0,
+          0,
+          List.of(),
+          Map.of(0, new CallStats(calls, 0, 0, 0, 0, 0, 0, 0)),
+          Map.of());
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  ScriptedCoordinator(String name, ObjectStore store) {
+    catalog = new Catalog(store);
+    rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "secret"));
+    Member self = new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0);
+    cluster = new ControlPlane(rpc, store, catalog, self, () -> Load.NONE);
+    coordinator =
+        new Coordinator(
+            rpc,
+            cluster,
+            catalog,
+            new Storage(store, S3Settings.NONE),
+            (_, context, _, _) -> {
+              Plan plan = new Plan(context);
+              started.add(plan);
+              return plan;
+            },
+            noCalls());
+    Bootstrap.ensure(catalog, "password");
+  }
+
+  private static ModelCalls noCalls() {
+    return (ModelCalls)
+        Proxy.newProxyInstance(
+            ModelCalls.class.getClassLoader(),
+            new Class<?>[] {ModelCalls.class},
+            (_, method, _) -> Defaults.defaultValue(method.getReturnType()));
+  }
+
+  /** Runs a statement that needs no plan of its own. */
+  void run(String sql) {
+    coordinator.query(Bootstrap.ADMINISTRATOR, sql, 0);
+  }
+
+  Plan nextPlan() throws InterruptedException {
+    return started.take();
+  }
+
+  JobEntry job(String name) {
+    return new Draft(catalog.snapshot()).require(JobEntry.KEYSPACE, name);
+  }
+
+  /** Changes a job behind its holder's back, as another coordinator would. */
+  void change(String name, UnaryOperator<JobEntry> change) {
+    Edit edit = latest -> latest.update(JobEntry.KEYSPACE, name, change);
+    catalog.commit(edit::changeOf);
+  }
+
+  @Override
+  public void close() {
+    coordinator.close();
+    cluster.close();
+    rpc.close();
+    transport.close();
+  }
+}
