@@ -21,6 +21,10 @@
       <artifactId>netty-codec-http2</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lanternfish</groupId>
       <artifactId>lanternfish-fake-model</artifactId>
       <version>${project.version}</version>

@@ -197,6 +197,12 @@ public final class Behavior {
   @Option(names = "--output-price", description = "Price of a million output tokens.")
   double outputPrice = 0.60;
 
+  @Option(
+      names = "--max-resets",
+      description =
+          "Close an HTTP/2 connection that resets more streams in 30 s, as Netty does at 200.")
+  int maxResets;
+
   @Option(names = "--max-streams", description = "Streams at once on a new HTTP/2 connection.")
   int maxStreams = 100_000;
 

@@ -41,11 +41,9 @@ final class ProtocolChooser extends ByteToMessageDecoder {
           .pipeline()
           .addLast(
               new FlushConsolidationHandler(256, true),
-              // A cancelled statement resets thousands of streams at once, which Netty would take
-              // for an attack.
               Http2FrameCodecBuilder.forServer()
                   .initialSettings(settings)
-                  .decoderEnforceMaxRstFramesPerWindow(0, 0)
+                  .decoderEnforceMaxRstFramesPerWindow(behavior.maxResets, 30)
                   .encoderEnforceMaxRstFramesPerWindow(0, 0)
                   .gracefulShutdownTimeoutMillis(0)
                   .build(),

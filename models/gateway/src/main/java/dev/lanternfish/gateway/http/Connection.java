@@ -10,7 +10,14 @@ interface Connection {
     /** A connection that was not writable may be so again. */
     void unblocked();
 
-    void closed(Connection connection);
+    void replied();
+
+    /**
+     * @param fruitless whether the gateway ended it before any reply
+     */
+    void closed(Connection connection, boolean fruitless);
+
+    Habits habits();
   }
 
   /** How many more requests the gateway lets it carry. */
@@ -20,6 +27,14 @@ interface Connection {
   boolean writable();
 
   void send(Target target, Post post, Exchange exchange);
+
+  /** Whether it has more to reset than the gateway would tolerate, and should be replaced. */
+  default boolean isWorn() {
+    return false;
+  }
+
+  /** Takes no more requests, and closes once nobody waits for a reply on it. */
+  default void retire() {}
 
   void flush();
 

@@ -5,12 +5,13 @@ import dev.lanternfish.net.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.proxy.ProxyHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -18,58 +19,100 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.io.File;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to one gateway: name look-up, TCP, verified TLS and the choice of protocol. */
+/**
+ * Opens connections to one gateway: TCP, a proxy's tunnel, verified TLS and the choice of protocol.
+ */
 final class Connector {
   private static final long HANDSHAKE_SECONDS = 5;
-  private static final long ADDRESS_TTL = TimeUnit.SECONDS.toNanos(30);
 
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final String host;
   private final int port;
-  private final Gateway.Http http;
-  private final @Nullable SslContext tls;
+  private final boolean secure;
+  private final Gateway gateway;
   private final Duration deliveryTimeout;
   private final Connection.Pool pool;
-  private @Nullable Future<InetAddress[]> addresses;
-  private long resolvedAt;
-  private int failures;
+  private final @Nullable ForwardProxy proxy;
+  private final Addresses addresses;
+  private @Nullable SslContext tls;
+  private @Nullable Unusable badProxy;
+
+  /** A fault in this node's set-up, which waiting does not cure. */
+  static final class Unusable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Unusable(String problem) {
+      super(problem);
+    }
+  }
 
   Connector(
       Transport transport,
-      URI url,
-      Gateway.Http http,
+      Gateway gateway,
+      Map<String, String> environment,
       Duration deliveryTimeout,
       Connection.Pool pool) {
     this.loop = transport.group().next();
-    this.http = http;
+    this.gateway = gateway;
     this.deliveryTimeout = deliveryTimeout;
     this.pool = pool;
-    host = url.getHost().replaceAll("[\\[\\]]", "");
-    tls = url.getScheme().equalsIgnoreCase("https") ? tls(http) : null;
-    port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
+    URI url = gateway.url();
+    host = host(url);
+    secure = url.getScheme().equalsIgnoreCase("https");
+    port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+    proxy = secure ? findProxy(environment) : null;
+    addresses = new Addresses(loop, proxy == null ? host : proxy.host);
     // Without SO_LINGER=0 the kernel would go on delivering a killed node's unsent requests.
     bootstrap =
         transport
             .client()
+            .disableResolver()
             .option(ChannelOption.SO_LINGER, 0)
             .option(
-                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 16, 1 << 18))
-            .handler(new Quiet());
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 16, 1 << 18));
+  }
+
+  static String host(URI url) {
+    return url.getHost().replaceAll("[\\[\\]]", "");
+  }
+
+  private @Nullable ForwardProxy findProxy(Map<String, String> environment) {
+    try {
+      return ForwardProxy.to(host, port, environment);
+    } catch (IllegalArgumentException e) {
+      badProxy = new Unusable(String.valueOf(e.getMessage()));
+      return null;
+    }
+  }
+
+  /** How many addresses are worth a connection each. */
+  int usableAddresses() {
+    return addresses.usable();
   }
 
   /** The future completes on the loop, once the connection can carry a request. */
   Future<Connection> connect() {
+    try {
+      if (badProxy != null) {
+        throw badProxy;
+      }
+      tls = secure && tls == null ? tls(gateway) : tls;
+    } catch (Unusable e) {
+      return loop.newFailedFuture(e);
+    }
     Promise<Connection> connected = loop.newPromise();
     Future<?> deadline =
         loop.schedule(
@@ -77,45 +120,47 @@ final class Connector {
             HANDSHAKE_SECONDS,
             TimeUnit.SECONDS);
     connected.addListener(done -> deadline.cancel(false));
-    Future<InetAddress[]> resolving = resolve();
-    resolving.addListener(
-        done -> {
-          if (done.isSuccess()) {
-            connect(resolving.getNow(), connected);
-          } else {
-            connected.tryFailure(done.cause());
-          }
-        });
+    addresses
+        .resolve()
+        .addListener(
+            done -> {
+              if (done.isSuccess()) {
+                connect(addresses.size(), connected);
+              } else {
+                connected.tryFailure(done.cause());
+              }
+            });
     return connected;
   }
 
-  /** The JDK's resolver blocks, so it runs off the loop. */
-  private Future<InetAddress[]> resolve() {
-    long now = System.nanoTime();
-    if (addresses == null || addresses.cause() != null || now - resolvedAt > ADDRESS_TTL) {
-      Promise<InetAddress[]> promise = loop.newPromise();
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              promise.setSuccess(InetAddress.getAllByName(host));
-            } catch (UnknownHostException e) {
-              promise.setFailure(new UnknownHostException("unknown host " + host));
-            }
-          });
-      addresses = promise;
-      resolvedAt = now;
-    }
-    return addresses;
-  }
-
-  private void connect(InetAddress[] candidates, Promise<Connection> connected) {
-    int turn = failures;
-    ChannelFuture socket = bootstrap.connect(candidates[turn % candidates.length], port);
+  /** An address that refuses is passed over at once. */
+  private void connect(int tries, Promise<Connection> connected) {
+    InetAddress address = addresses.take();
+    Bootstrap client =
+        bootstrap
+            .clone()
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (proxy != null) {
+                      channel
+                          .pipeline()
+                          .addLast(proxy.tunnel(new InetSocketAddress(address, proxy.port)));
+                    }
+                    channel.pipeline().addLast(new Quiet());
+                  }
+                });
+    ChannelFuture socket =
+        proxy == null
+            ? client.connect(address, port)
+            : client.connect(InetSocketAddress.createUnresolved(host, port));
     Channel channel = socket.channel();
+    channel.closeFuture().addListener(done -> addresses.release(address));
     connected.addListener(
         done -> {
           if (!done.isSuccess()) {
-            failures = Math.max(failures, turn + 1);
+            addresses.failed(address);
             if (channel.isRegistered()) {
               reset(channel);
             }
@@ -123,13 +168,27 @@ final class Connector {
         });
     socket.addListener(
         done -> {
+          if (done.isSuccess()) {
+            Transport.limitUnacknowledged(channel, deliveryTimeout);
+            tunnel(channel, connected);
+          } else if (tries > 1 && !connected.isDone()) {
+            addresses.failed(address);
+            connect(tries - 1, connected);
+          } else {
+            connected.tryFailure(done.cause());
+          }
+        });
+  }
+
+  private void tunnel(Channel channel, Promise<Connection> connected) {
+    ProxyHandler tunnel = channel.pipeline().get(ProxyHandler.class);
+    Future<?> open = tunnel == null ? channel.newSucceededFuture() : tunnel.connectFuture();
+    open.addListener(
+        done -> {
           if (!done.isSuccess()) {
             connected.tryFailure(done.cause());
-            return;
-          }
-          Transport.limitUnacknowledged(channel, deliveryTimeout);
-          if (tls == null) {
-            speak(channel, http == Gateway.Http.HTTP_2, connected);
+          } else if (tls == null) {
+            speak(channel, gateway.http() == Gateway.Http.HTTP_2, connected);
           } else {
             secure(channel, tls.newHandler(channel.alloc(), host, port), connected);
           }
@@ -137,7 +196,7 @@ final class Connector {
   }
 
   private void secure(Channel channel, SslHandler handler, Promise<Connection> connected) {
-    channel.pipeline().addFirst(handler);
+    channel.pipeline().addBefore(channel.pipeline().context(Quiet.class).name(), null, handler);
     handler
         .handshakeFuture()
         .addListener(
@@ -160,13 +219,14 @@ final class Connector {
     channel.pipeline().remove(Quiet.class);
   }
 
-  private static SslContext tls(Gateway.Http http) {
+  private static SslContext tls(Gateway gateway) throws Unusable {
     List<String> protocols =
-        http == Gateway.Http.HTTP_1_1
+        gateway.http() == Gateway.Http.HTTP_1_1
             ? List.of(ApplicationProtocolNames.HTTP_1_1)
             : List.of(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
     try {
       return SslContextBuilder.forClient()
+          .trustManager(gateway.caFile() == null ? null : new File(gateway.caFile()))
           .endpointIdentificationAlgorithm("HTTPS")
           .applicationProtocolConfig(
               new ApplicationProtocolConfig(
@@ -175,8 +235,11 @@ final class Connector {
                   ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
                   protocols))
           .build();
-    } catch (SSLException e) {
-      throw new IllegalStateException("TLS is not available", e);
+    } catch (IllegalArgumentException | SSLException e) {
+      throw new Unusable(
+          gateway.caFile() == null
+              ? "TLS is not available: " + Transport.reason(e)
+              : "a worker's file " + gateway.caFile() + " holds no PEM certificate");
     }
   }
 
@@ -189,7 +252,6 @@ final class Connector {
   }
 
   /** Keeps a failed handshake out of the log, since the future of {@link #connect} reports it. */
-  @ChannelHandler.Sharable
   private static final class Quiet extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {

@@ -4,7 +4,10 @@ import java.util.Set;
 
 /** One request on its way. */
 public final class Exchange {
-  /** Hears {@link #arrived} exactly once, and then or earlier one ending unless it aborts. */
+  /**
+   * Hears {@link #arrived} exactly once, and then or earlier one ending: {@link #released} if it
+   * has aborted, and else one of the others.
+   */
   public interface Listener {
     /** The request has reached the gateway's host or never will, so its permit may cool. */
     void arrived();
@@ -13,32 +16,52 @@ public final class Exchange {
 
     void failed(String cause);
 
+    /** The connection ended under several requests, or by our own doing. */
+    default void lost(String cause) {
+      failed(cause);
+    }
+
     /** The gateway proved that it did not process the request, which is no fault of the input. */
     void turnedAway();
+
+    /** The aborted request no longer takes one of the gateway's slots. */
+    default void released() {}
   }
 
   final long sentAt = System.nanoTime();
+  final int maxReplyBytes;
   private final Listener listener;
   private final Set<Exchange> open;
+  private final Habits habits;
   private Runnable hangUp = () -> {};
   private boolean arrived;
+  private boolean wanted = true;
 
   /** {@code open} holds the exchange until it ends. */
-  Exchange(Listener listener, Set<Exchange> open) {
+  Exchange(Post post, Listener listener, Set<Exchange> open, Habits habits) {
+    maxReplyBytes = post.maxReplyBytes();
     this.listener = listener;
     this.open = open;
+    this.habits = habits;
     open.add(this);
   }
 
-  /** Resets the stream or the connection. The listener hears no ending. */
+  /** Hangs up as soon as the gateway tolerates it, unless that would only hide a running call. */
   public void abort() {
-    if (open.remove(this)) {
-      hangUp.run();
+    if (wanted && open.contains(this)) {
+      wanted = false;
+      if (habits.stopsAbortedCalls()) {
+        hangUp();
+      }
     }
   }
 
-  void onAbort(Runnable hangUp) {
+  void onHangUp(Runnable hangUp) {
     this.hangUp = hangUp;
+  }
+
+  boolean isWanted() {
+    return wanted;
   }
 
   boolean hasArrived() {
@@ -54,21 +77,47 @@ public final class Exchange {
 
   void reply(Reply reply) {
     arrive();
-    if (open.remove(this)) {
+    if (end()) {
       listener.replied(reply);
     }
   }
 
   void fail(String cause) {
-    if (open.remove(this)) {
-      hangUp.run();
-      listener.failed(cause);
+    if (open.contains(this)) {
+      boolean heard = end();
+      hangUp();
+      if (heard) {
+        listener.failed(cause);
+      }
+    }
+  }
+
+  void lose(String cause) {
+    if (end()) {
+      listener.lost(cause);
     }
   }
 
   void turnAway() {
-    if (open.remove(this)) {
+    if (end()) {
       listener.turnedAway();
     }
+  }
+
+  /** Returns whether the listener still waits to hear how it ended. */
+  boolean end() {
+    if (!open.remove(this)) {
+      return false;
+    }
+    if (!wanted) {
+      listener.released();
+    }
+    return wanted;
+  }
+
+  private void hangUp() {
+    Runnable once = hangUp;
+    hangUp = () -> {};
+    once.run();
   }
 }

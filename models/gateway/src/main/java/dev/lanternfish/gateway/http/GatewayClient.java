@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,6 @@ public final class GatewayClient implements AutoCloseable {
   private static final long MILLIS = 1_000_000;
   private static final long POLL_INTERVAL = 2 * MILLIS;
   private static final long SWEEP_INTERVAL = 100 * MILLIS;
-  private static final long RECONNECT_DELAY = 250 * MILLIS;
   private static final long SILENCE_IS_TROUBLE = 3_000 * MILLIS;
   private static final long SILENCE_LIMIT = 10_000 * MILLIS;
 
@@ -50,6 +50,8 @@ public final class GatewayClient implements AutoCloseable {
 
   private final EventLoop loop;
   private final Connector connector;
+  private final Habits habits;
+  private final Reconnects reconnects = new Reconnects();
   private final Duration timeout;
   private final Runnable onReady;
   private final Future<?> sweeps;
@@ -64,8 +66,11 @@ public final class GatewayClient implements AutoCloseable {
   private final SequencedSet<Exchange> open = new LinkedHashSet<>();
   private int connecting;
   private int slotsPerConnection = MAX_SPARE_SLOTS;
-  private @Nullable Trouble connectFailure;
-  private long failedAt;
+
+  /** Kept out of {@link #available} for the next lone request. */
+  private @Nullable Connection reserved;
+
+  private boolean reserving;
   private long lastFreedAt = System.nanoTime() - SILENCE_IS_TROUBLE;
   private boolean polling;
   private boolean awaited;
@@ -77,11 +82,20 @@ public final class GatewayClient implements AutoCloseable {
    */
   public GatewayClient(
       Transport transport, Gateway gateway, Duration deliveryTimeout, Runnable onReady) {
+    this(transport, gateway, System.getenv(), deliveryTimeout, onReady);
+  }
+
+  GatewayClient(
+      Transport transport,
+      Gateway gateway,
+      Map<String, String> environment,
+      Duration deliveryTimeout,
+      Runnable onReady) {
+    habits = new Habits(gateway.name());
     this.loop = transport.group().next();
     this.timeout = gateway.timeout();
     this.onReady = onReady;
-    connector =
-        new Connector(transport, gateway.url(), gateway.http(), deliveryTimeout, new Pool());
+    connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
     sweeps = loop.scheduleWithFixedDelay(this::sweep, 0, SWEEP_INTERVAL, TimeUnit.NANOSECONDS);
   }
 
@@ -95,7 +109,44 @@ public final class GatewayClient implements AutoCloseable {
   /** Only straight after {@link #ready} said yes. */
   public Exchange send(Target target, Post post, Exchange.Listener listener) {
     Connection connection = requireNonNull(writable(), "the client is not ready");
-    Exchange exchange = new Exchange(listener, open);
+    return send(connection, target, post, listener);
+  }
+
+  /** As {@link #ready}, for a request that shall share its connection with no other. */
+  public boolean readyAlone() {
+    if (slotsPerConnection == 1) {
+      return ready(1);
+    }
+    if (reserved != null && reserved.freeSlots() > 0) {
+      return true;
+    }
+    if (!reserving && mayConnect()) {
+      reserving = true;
+      connect();
+    }
+    awaited = true;
+    return false;
+  }
+
+  /** Only straight after {@link #readyAlone} said yes. A failure is then that request's own. */
+  public Exchange sendAlone(Target target, Post post, Exchange.Listener listener) {
+    if (slotsPerConnection == 1) {
+      return send(target, post, listener);
+    }
+    Connection connection = requireNonNull(reserved, "the client is not ready");
+    reserved = null;
+    connection.retire();
+    return send(connection, target, post, listener);
+  }
+
+  /** False for a gateway that is known to go on with a call after its client has hung up. */
+  public boolean abortsFreeSlots() {
+    return habits.stopsAbortedCalls();
+  }
+
+  private Exchange send(
+      Connection connection, Target target, Post post, Exchange.Listener listener) {
+    Exchange exchange = new Exchange(post, listener, open, habits);
     connection.send(target, post, exchange);
     if (connection.freeSlots() == 0) {
       available.remove(connection);
@@ -143,69 +194,102 @@ public final class GatewayClient implements AutoCloseable {
       return null;
     }
     if (available.isEmpty()) {
-      return connectFailure;
+      return reconnects.trouble();
     }
     return available.stream().allMatch(each -> each.silentNanos(now) > SILENCE_IS_TROUBLE)
         ? new Trouble("it has stopped answering", false)
         : null;
   }
 
+  /** Where the name has several addresses, the least loaded of its HTTP/2 connections. */
   private @Nullable Connection writable() {
+    boolean spread = slotsPerConnection > 1 && connector.usableAddresses() > 1;
+    Connection best = null;
     for (Connection connection : available) {
-      if (connection.freeSlots() > 0 && connection.writable()) {
-        return connection;
+      if (connection.freeSlots() > (best == null ? 0 : best.freeSlots()) && connection.writable()) {
+        best = connection;
+        if (!spread) {
+          break;
+        }
       }
     }
-    return null;
+    return best;
   }
 
+  /** A worn connection serves until its replacement is open, so that no permit idles meanwhile. */
   private void connectAhead(int wantedSlots) {
     long slots = (long) connecting * slotsPerConnection;
+    int sound = connecting;
     if (slotsPerConnection == 1) {
       slots += available.size();
+      sound += connections.size();
     } else {
       for (Connection connection : available) {
-        slots += connection.freeSlots();
+        if (!connection.isWorn()) {
+          slots += connection.freeSlots();
+          sound++;
+        }
       }
     }
-    for (; slots < wantedSlots && mayConnect(); slots += slotsPerConnection) {
-      connecting++;
-      Future<Connection> connected = connector.connect();
-      connected.addListener(done -> connected(connected));
+    while ((slots < wantedSlots || sound < connector.usableAddresses()) && mayConnect()) {
+      connect();
+      slots += slotsPerConnection;
+      sound++;
     }
   }
 
   private boolean mayConnect() {
     return connections.size() + connecting < MAX_CONNECTIONS
-        && (connectFailure == null
-            || (connecting == 0 && System.nanoTime() - failedAt > RECONNECT_DELAY));
+        && reconnects.allow(connecting, System.nanoTime());
+  }
+
+  private void connect() {
+    connecting++;
+    reconnects.started(System.nanoTime());
+    Future<Connection> connected = connector.connect();
+    connected.addListener(done -> connected(connected));
   }
 
   private void connected(Future<Connection> result) {
     connecting--;
+    boolean reserve = reserving;
+    reserving = false;
+    long now = System.nanoTime();
     if (!result.isSuccess()) {
-      boolean untrusted =
-          Throwables.getCausalChain(result.cause()).stream()
-              .anyMatch(CertificateException.class::isInstance);
-      String cause = Transport.reason(result.cause());
-      connectFailure =
-          new Trouble(untrusted ? "its certificate is not trusted: " + cause : cause, untrusted);
-      failedAt = System.nanoTime();
+      reconnects.failed(trouble(result.cause()), now);
       return;
     }
     Connection connection = result.getNow();
-    if (sweeps.isCancelled()) {
+    if (connection.freeSlots() == 0 || sweeps.isCancelled()) {
+      reconnects.failed(new Trouble("it takes no request on a new connection", false), now);
       connection.close();
       return;
     }
-    connectFailure = null;
+    reconnects.opened(connection, now);
     slotsPerConnection = Math.clamp(connection.freeSlots(), 1, MAX_SPARE_SLOTS);
     connections.add(connection);
+    if (reserve && slotsPerConnection > 1) {
+      reserved = connection;
+      wake();
+      return;
+    }
+    if (slotsPerConnection > 1) {
+      connections.stream().filter(Connection::isWorn).forEach(Connection::retire);
+      available.removeIf(Connection::isWorn);
+    }
     offer(connection);
   }
 
+  private static Trouble trouble(Throwable failure) {
+    String cause = Transport.reason(failure);
+    return Throwables.getCausalChain(failure).stream()
+            .anyMatch(CertificateException.class::isInstance)
+        ? new Trouble("its certificate is not trusted: " + cause, true)
+        : new Trouble(cause, failure instanceof Connector.Unusable);
+  }
+
   private void offer(Connection connection) {
-    if (connection.freeSlots() > 0) {
+    if (connection.freeSlots() > 0 && connection != reserved) {
       available.addFirst(connection);
       wake();
     }
@@ -234,6 +318,7 @@ public final class GatewayClient implements AutoCloseable {
 
   private void sweep() {
     long now = System.nanoTime();
+    reconnects.review(now);
     while (!open.isEmpty() && now - open.getFirst().sentAt > timeout.toNanos()) {
       open.getFirst().fail("no reply within " + timeout.toMillis() / 1000.0 + " s");
     }
@@ -267,7 +352,18 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     @Override
-    public void closed(Connection connection) {
+    public void replied() {
+      reconnects.replied();
+    }
+
+    @Override
+    public Habits habits() {
+      return habits;
+    }
+
+    @Override
+    public void closed(Connection connection, boolean fruitless) {
+      reconnects.closed(connection, fruitless);
       connections.remove(connection);
       available.remove(connection);
       wake();

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import dev.lanternfish.net.Transport;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,25 +10,30 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one request at a time, which has arrived once TCP has acknowledged all of it. */
-final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse>
-    implements Connection {
+final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
   private final Channel channel;
   private final Pool pool;
   private @Nullable Exchange current;
   private ChannelFuture written;
   private long idleSince = System.nanoTime();
+  private @Nullable HttpResponse head;
+  private ByteBuf content = Unpooled.EMPTY_BUFFER;
+  private boolean answered;
+  private boolean closedByUs;
   private String closeCause = "the gateway closed the connection";
 
   private Http1Connection(Channel channel, Pool pool) {
@@ -38,9 +44,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
 
   static Connection install(Channel channel, Pool pool) {
     Http1Connection connection = new Http1Connection(channel, pool);
-    channel
-        .pipeline()
-        .addLast(new HttpClientCodec(), new HttpObjectAggregator(Reply.MAX_BODY_BYTES), connection);
+    channel.pipeline().addLast(new HttpClientCodec(), connection);
     return connection;
   }
 
@@ -58,7 +62,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
   public void send(Target target, Post post, Exchange exchange) {
     byte[] body = post.body();
     current = exchange;
-    exchange.onAbort(this::close);
+    exchange.onHangUp(this::close);
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -104,43 +108,67 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
 
   @Override
   public void close() {
+    closedByUs = true;
     Connector.reset(channel);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     Exchange exchange = current;
-    if (exchange == null || response.decoderResult().isFailure()) {
-      closeCause = "the reply is not valid HTTP/1.1";
-      close();
+    if (exchange == null || part.decoderResult().isFailure()) {
+      breakOff("the reply is not valid HTTP/1.1");
       return;
     }
-    if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
-      return;
+    if (part instanceof HttpResponse response) {
+      head = response;
+      content = Unpooled.buffer(0);
     }
+    if (part instanceof HttpContent chunk
+        && content.writeBytes(chunk.content()).readableBytes() > exchange.maxReplyBytes) {
+      exchange.fail(Reply.TOO_LARGE);
+    } else if (part instanceof LastHttpContent
+        && head != null
+        && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+      finish(exchange, head);
+    }
+  }
+
+  private void finish(Exchange exchange, HttpResponse response) {
+    byte[] body = ByteBufUtil.getBytes(content);
+    content = Unpooled.EMPTY_BUFFER;
     current = null;
+    answered = true;
     idleSince = System.nanoTime();
+    pool.habits().saw(response.headers()::get);
+    pool.replied();
     if (written.isSuccess() && HttpUtil.isKeepAlive(response)) {
       pool.freed(this);
     } else {
       close();
     }
-    byte[] body = ByteBufUtil.getBytes(response.content());
     exchange.reply(Reply.of(response.status().code(), response.headers()::get, body));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeCause = Transport.reason(cause);
-    close();
+    breakOff(Transport.reason(cause));
+  }
+
+  private void breakOff(String cause) {
+    closeCause = cause;
+    Connector.reset(channel);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    pool.closed(this);
+    pool.closed(this, !answered && !closedByUs);
     if (current != null) {
       current.arrive();
-      current.fail(closeCause);
+      if (closedByUs) {
+        current.lose("the connection was closed");
+      } else {
+        current.fail(closeCause);
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,7 +16,6 @@ import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -27,11 +28,17 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Carries many requests. One has arrived once a PING written after it has been answered. */
+/**
+ * Carries many requests. One has arrived once a PING written after it has been answered. Streams
+ * that are hung up on are reset at a pace that servers tolerate. If more wait and nobody needs the
+ * connection, it is closed instead, which ends them all at once.
+ */
 final class Http2Connection extends Http2EventAdapter implements Connection {
   private static final int RECEIVE_WINDOW = 16 << 20;
   private static final int BUSY_STREAMS = 128;
@@ -39,6 +46,9 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private static final int LATENCIES_PER_REST = 16;
   private static final int LAST_STREAM_ID = Integer.MAX_VALUE - 2;
   private static final long PAUSE_AFTER_SILENCE = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long RESET_RETRY_MILLIS = 50;
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 
   private static final class Stream {
     final Exchange exchange;
@@ -57,7 +67,18 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext context;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
-  private final Pings pings = new Pings();
+  private final Pings pings;
+  private final ResetAllowance resets = new ResetAllowance();
+
+  /** The streams that wait for their reset. */
+  private final SequencedSet<Integer> hungUp = new LinkedHashSet<>();
+
+  private boolean resetScheduled;
+  private boolean retired;
+  private boolean answered;
+  private boolean closedByUs;
+  private boolean shared;
+  private long lastPingAt = System.nanoTime();
   private Future<?> restEnd;
   private long restNanos;
 
@@ -69,6 +90,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     this.channel = channel;
     this.pool = pool;
     this.opened = opened;
+    pings = new Pings(pool.habits().pingSpacing(), System.nanoTime());
     restEnd = channel.newSucceededFuture();
     // The default distributor keeps a priority tree, which costs time with thousands of streams.
     state
@@ -77,15 +99,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
             new DefaultHttp2RemoteFlowController(state, new UniformStreamByteDistributor(state)));
     state.addListener(this);
     codec =
-        new Http2ConnectionHandlerBuilder()
-            .connection(state)
-            .frameListener(this)
-            .initialSettings(
-                Http2Settings.defaultSettings()
-                    .pushEnabled(false)
-                    .initialWindowSize(RECEIVE_WINDOW))
-            .gracefulShutdownTimeoutMillis(0)
-            .build();
+        Http2Codec.of(
+            state,
+            this,
+            Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(RECEIVE_WINDOW));
     channel.pipeline().addLast(codec, new Lifecycle());
     context = channel.pipeline().context(codec);
   }
@@ -97,7 +114,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public int freeSlots() {
-    if (state.goAwayReceived()
+    if (retired
+        || state.goAwayReceived()
         || !channel.isActive()
         || state.local().lastStreamCreated() >= LAST_STREAM_ID) {
       return 0;
@@ -117,7 +135,8 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     byte[] body = post.body();
     int id = state.local().incrementAndGetNextStreamId();
     streams.put(id, new Stream(exchange));
-    exchange.onAbort(() -> cancel(id));
+    exchange.onHangUp(() -> hangUp(id));
+    shared = streams.size() > 1;
     Http2Headers headers =
         new DefaultHttp2Headers(false, 8)
             .method(HttpMethod.POST.asciiName())
@@ -159,11 +178,59 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     }
   }
 
-  private void cancel(int id) {
-    if (streams.remove(id) != null && channel.isActive()) {
+  private void hangUp(int id) {
+    Stream stream = streams.get(id);
+    if (stream != null) {
+      stream.body = null;
+      hungUp.add(id);
+      resetWhatMayBe();
+    }
+  }
+
+  private void resetWhatMayBe() {
+    long now = System.nanoTime();
+    boolean alone = retired && isProven() && now - lastPingAt > SECOND;
+    while (!hungUp.isEmpty() && channel.isActive() && resets.tryTake(now, alone)) {
+      int id = hungUp.getFirst();
+      Stream stream = requireNonNull(forget(id));
       codec.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
       channel.flush();
+      stream.exchange.end();
     }
+    if (!hungUp.isEmpty() && !resetScheduled && channel.isActive()) {
+      resetScheduled = true;
+      channel.eventLoop().schedule(this::resetLater, RESET_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void resetLater() {
+    resetScheduled = false;
+    if (!hungUp.isEmpty() && hungUp.size() == streams.size() && isProven()) {
+      close();
+    } else {
+      resetWhatMayBe();
+    }
+  }
+
+  private boolean isProven() {
+    return unwrittenBytes == 0 && !pings.isOpen() && !pings.isWanted();
+  }
+
+  private @Nullable Stream forget(int id) {
+    if (!hungUp.isEmpty()) {
+      hungUp.remove(id);
+    }
+    return streams.remove(id);
+  }
+
+  @Override
+  public boolean isWorn() {
+    return resets.isOverwhelmedBy(hungUp.size());
+  }
+
+  @Override
+  public void retire() {
+    retired = true;
   }
 
   @Override
@@ -172,6 +239,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   private void ping(long number) {
+    lastPingAt = System.nanoTime();
     codec.encoder().writePing(context, false, number, context.newPromise());
     channel.flush();
     channel.config().setAutoRead(true);
@@ -179,7 +247,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public boolean poll() {
-    pings.sendIfDue(this::ping);
+    pings.sendIfDue(System.nanoTime(), this::ping);
     return unwrittenBytes > 0 || pings.isWanted();
   }
 
@@ -195,6 +263,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void close() {
+    closedByUs = true;
     Connector.reset(channel);
   }
 
@@ -211,7 +280,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void onPingAckRead(ChannelHandlerContext context, long number) {
-    pings.answered(number);
+    pings.answered(number, System.nanoTime());
   }
 
   @Override
@@ -241,12 +310,14 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     if (stream == null) {
       return consumed;
     }
-    if (last) {
+    boolean discarded = !hungUp.isEmpty() && hungUp.contains(id);
+    int before = stream.body == null ? 0 : stream.body.readableBytes();
+    if (!discarded && before + data.readableBytes() > stream.exchange.maxReplyBytes) {
+      stream.exchange.fail(Reply.TOO_LARGE);
+    } else if (last) {
       finish(id, stream, data);
-    } else if (stream.body == null) {
-      stream.body = Unpooled.buffer(data.readableBytes()).writeBytes(data);
-    } else if (stream.body.writeBytes(data).readableBytes() > Reply.MAX_BODY_BYTES) {
-      stream.exchange.fail("the reply is too large");
+    } else if (!discarded) {
+      stream.body = (stream.body == null ? Unpooled.buffer(0) : stream.body).writeBytes(data);
     }
     return consumed;
   }
@@ -258,7 +329,10 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       stream.exchange.fail("the reply has no status");
       return;
     }
-    streams.remove(id);
+    forget(id);
+    answered = true;
+    pool.habits().saw(headers::get);
+    pool.replied();
     restNanos =
         Math.min(LONGEST_REST, (System.nanoTime() - stream.exchange.sentAt) / LATENCIES_PER_REST);
     byte[] body = ByteBufUtil.getBytes(stream.body == null ? tail : stream.body.writeBytes(tail));
@@ -267,7 +341,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   @Override
   public void onRstStreamRead(ChannelHandlerContext context, int id, long code) {
-    Stream stream = streams.remove(id);
+    Stream stream = forget(id);
     if (stream == null) {
       return;
     }
@@ -281,20 +355,41 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   @Override
   public void onStreamClosed(Http2Stream closed) {
     idleSince = System.nanoTime();
-    Stream stream = streams.remove(closed.id());
+    Stream stream = forget(closed.id());
     if (stream != null) {
       if (state.goAwayReceived() && closed.id() > state.local().lastStreamKnownByPeer()) {
         stream.exchange.turnAway();
+      } else if (channel.isActive()) {
+        stream.exchange.fail("the reply is not valid HTTP/2");
       } else {
-        stream.exchange.fail(channel.isActive() ? "the reply is not valid HTTP/2" : closeCause);
+        lose(stream);
       }
     }
     pool.freed(this);
   }
 
+  /** A request that was alone on the connection may be why it ended. */
+  private void lose(Stream stream) {
+    if (shared || closedByUs) {
+      stream.exchange.lose(closeCause);
+    } else {
+      stream.exchange.fail(closeCause);
+    }
+  }
+
+  @Override
+  public void onGoAwayRead(ChannelHandlerContext context, int lastId, long code, ByteBuf debug) {
+    if (code == Http2Error.ENHANCE_YOUR_CALM.code()) {
+      pool.habits().toldToCalmDown(pings.leastSpacing());
+    }
+  }
+
   private final class Lifecycle extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      if (state.goAwayReceived() && streams.isEmpty()) {
+        Connector.reset(channel);
+      }
       rest();
       pool.unblocked();
     }
@@ -307,15 +402,15 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       closeCause = Transport.reason(cause);
-      close();
+      Connector.reset(channel);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       opened.tryFailure(new IOException("it did not speak HTTP/2: " + closeCause));
-      pool.closed(Http2Connection.this);
-      pings.closed();
-      List.copyOf(streams.values()).forEach(stream -> stream.exchange.fail(closeCause));
+      pool.closed(Http2Connection.this, !answered && !closedByUs);
+      pings.closed(System.nanoTime());
+      List.copyOf(streams.values()).forEach(Http2Connection.this::lose);
     }
   }
 }

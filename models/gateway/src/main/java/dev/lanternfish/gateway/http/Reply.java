@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param noRetry whether the gateway sent {@code x-should-retry: false}
  */
 public record Reply(int status, Duration retryAfter, boolean noRetry, byte[] body) {
-  static final int MAX_BODY_BYTES = 32 << 20;
+  static final String TOO_LARGE = "the reply is far longer than its cap allows";
   private static final long MAX_RETRY_AFTER_MILLIS = 120_000;
 
   static Reply of(int status, Function<String, @Nullable CharSequence> headers, byte[] body) {

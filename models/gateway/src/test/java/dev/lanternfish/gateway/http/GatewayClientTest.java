@@ -1,52 +1,27 @@
 package dev.lanternfish.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
-import dev.lanternfish.fakemodel.FakeModel;
-import dev.lanternfish.net.Transport;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class GatewayClientTest {
-  private final FakeModel model = FakeModel.start(Map.of("median", "5ms", "tail_share", 0));
-  private final Transport transport = new Transport("test", 1);
-  private final Queue<Call> waiting = new ArrayDeque<>();
-  private GatewayClient client;
-  private Target target;
-  private volatile boolean mayWrite = true;
-
-  @AfterEach
-  void stop() {
-    transport.close();
-    model.close();
-  }
-
+class GatewayClientTest extends ClientFixture {
   @ParameterizedTest
   @CsvSource({"HTTP_1_1,requests_per_connection", "HTTP_2,max_streams"})
   void eachReplyBelongsToItsRequestOverManyConnections(Gateway.Http http, String cap) {
@@ -71,7 +46,7 @@ class GatewayClientTest {
     transport.group().execute(() -> call.exchange.abort());
 
     await().until(() -> model.client().stats().abandoned == 1);
-    assertThat(call.ending).isNotDone();
+    assertThat(call.ending()).isEqualTo("released");
     assertThat(call.arrivals).hasValue(1);
   }
 
@@ -94,7 +69,7 @@ class GatewayClientTest {
     connect(model.url(), http, Duration.ofSeconds(60));
     mayWrite = false;
     Call late = call("late");
-    assertThat(late.ending()).startsWith("failed: ");
+    assertThat(late.ending()).startsWith("lost: ");
     await().until(() -> late.arrivals.get() == 1);
 
     mayWrite = true;
@@ -199,84 +174,5 @@ class GatewayClientTest {
   void readsEverySpellingOfRetryAfter(String header, String value, long millis) {
     Reply reply = Reply.of(429, Map.of(header, value)::get, new byte[0]);
     assertThat(reply.retryAfter()).hasMillis(millis);
-  }
-
-  private void connect(URI url, Gateway.Http http, Duration timeout) {
-    Gateway gateway = new Gateway("main", url, new Quota(0, 0, 0, 0), null, timeout, http);
-    target = new Credentials(gateway, Map.of()).target(0);
-    client =
-        onLoop(() -> new GatewayClient(transport, gateway, Duration.ofSeconds(30), this::pump));
-  }
-
-  private GatewayClient.Trouble awaitTrouble() {
-    return await().until(() -> onLoop(client::trouble), Objects::nonNull);
-  }
-
-  private <T> T onLoop(Supplier<T> work) {
-    return CompletableFuture.supplyAsync(work, transport.group()).join();
-  }
-
-  private Call call(String text) {
-    Call call = new Call(text);
-    call.enqueue();
-    return call;
-  }
-
-  private void pump() {
-    while (!waiting.isEmpty() && client.ready(waiting.size())) {
-      Call call = waiting.remove();
-      String body =
-          "{\"model\":\"m\",\"messages\":[{\"role\":\"user\",\"content\":\"" + call.text + "\"}]}";
-      call.sends.incrementAndGet();
-      call.exchange =
-          client.send(target, new Post("chat/completions", body.getBytes(UTF_8), 1 << 16), call);
-    }
-    client.flush(() -> mayWrite);
-  }
-
-  private final class Call implements Exchange.Listener {
-    final String text;
-    final AtomicInteger sends = new AtomicInteger();
-    final AtomicInteger arrivals = new AtomicInteger();
-    final CompletableFuture<String> ending = new CompletableFuture<>();
-    Exchange exchange;
-
-    Call(String text) {
-      this.text = text;
-    }
-
-    void enqueue() {
-      transport
-          .group()
-          .execute(
-              () -> {
-                waiting.add(this);
-                pump();
-              });
-    }
-
-    String ending() {
-      return ending.orTimeout(30, TimeUnit.SECONDS).join();
-    }
-
-    @Override
-    public void arrived() {
-      arrivals.incrementAndGet();
-    }
-
-    @Override
-    public void replied(Reply reply) {
-      ending.complete(new String(reply.body(), UTF_8));
-    }
-
-    @Override
-    public void failed(String cause) {
-      ending.complete("failed: " + cause);
-    }
-
-    @Override
-    public void turnedAway() {
-      enqueue();
-    }
   }
 }

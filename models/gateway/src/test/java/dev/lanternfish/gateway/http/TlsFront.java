@@ -13,6 +13,7 @@ import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -71,6 +72,13 @@ final class TlsFront implements AutoCloseable {
     System.setProperty("javax.net.ssl.trustStorePassword", new String(PASSWORD));
   }
 
+  Path certificateFile(Path directory) throws Exception {
+    String pem = Base64.getMimeEncoder().encodeToString(certificate.getEncoded());
+    return Files.writeString(
+        directory.resolve("ca.pem"),
+        "-----BEGIN CERTIFICATE-----\n" + pem + "\n-----END CERTIFICATE-----\n");
+  }
+
   private static KeyStore emptyStore() throws Exception {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
@@ -92,7 +100,7 @@ final class TlsFront implements AutoCloseable {
     }
   }
 
-  private static void copy(Socket from, Socket to) {
+  static void copy(Socket from, Socket to) {
     try (from;
         to) {
       from.getInputStream().transferTo(to.getOutputStream());

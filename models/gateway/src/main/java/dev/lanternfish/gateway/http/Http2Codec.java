@@ -1,0 +1,54 @@
+package dev.lanternfish.gateway.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListener;
+import io.netty.handler.codec.http2.Http2Settings;
+
+/** Netty's codec, without its habit of answering each late frame of a reset stream with a reset. */
+final class Http2Codec extends Http2ConnectionHandler {
+  private Http2Codec(
+      Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+    super(decoder, encoder, settings);
+  }
+
+  static Http2Codec of(Http2Connection state, Http2FrameListener listener, Http2Settings settings) {
+    return new Builder().of(state, listener, settings);
+  }
+
+  @Override
+  protected void onStreamError(
+      ChannelHandlerContext context,
+      boolean outbound,
+      Throwable cause,
+      Http2Exception.StreamException error) {
+    if (connection().stream(error.streamId()) != null) {
+      super.onStreamError(context, outbound, cause, error);
+    }
+  }
+
+  private static final class Builder
+      extends AbstractHttp2ConnectionHandlerBuilder<Http2Codec, Builder> {
+    /** The limits on resets are a server's defence. In a client they would close the connection. */
+    Http2Codec of(Http2Connection state, Http2FrameListener listener, Http2Settings settings) {
+      return connection(state)
+          .frameListener(listener)
+          .initialSettings(settings)
+          .gracefulShutdownTimeoutMillis(0)
+          .encoderEnforceMaxRstFramesPerWindow(0, 0)
+          .decoderEnforceMaxRstFramesPerWindow(0, 0)
+          .build();
+    }
+
+    @Override
+    protected Http2Codec build(
+        Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
+      return new Http2Codec(decoder, encoder, settings);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.lanternfish.gateway.http;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The RST_STREAM frames that one connection may send without being taken for an attack. Netty
+ * allows 200 in 30 s. Jetty allows 128 frames a second, of which PINGs take up to 110.
+ */
+final class ResetAllowance {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final long LONG_WINDOW = 31 * SECOND;
+  private static final int IN_LONG_WINDOW = 180;
+  private static final int EACH_SECOND_BESIDE_PINGS = 12;
+  private static final int EACH_SECOND_ALONE = 50;
+
+  /** Some are sent within two seconds, and the rest are a reason to replace the connection. */
+  private static final int TOLERABLE_BACKLOG = 2 * EACH_SECOND_BESIDE_PINGS;
+
+  private final Deque<Long> lastSecond = new ArrayDeque<>();
+  private final Deque<Long> longWindow = new ArrayDeque<>();
+
+  /**
+   * @param alone whether the connection has sent no PING for a second, and will send none again
+   */
+  boolean tryTake(long now, boolean alone) {
+    expire(lastSecond, now - SECOND);
+    expire(longWindow, now - LONG_WINDOW);
+    if (longWindow.size() >= IN_LONG_WINDOW
+        || lastSecond.size() >= (alone ? EACH_SECOND_ALONE : EACH_SECOND_BESIDE_PINGS)) {
+      return false;
+    }
+    lastSecond.add(now);
+    longWindow.add(now);
+    return true;
+  }
+
+  boolean isOverwhelmedBy(int backlog) {
+    return backlog > Math.min(TOLERABLE_BACKLOG, IN_LONG_WINDOW - longWindow.size());
+  }
+
+  private static void expire(Deque<Long> times, long before) {
+    while (!times.isEmpty() && times.getFirst() - before < 0) {
+      times.removeFirst();
+    }
+  }
+}

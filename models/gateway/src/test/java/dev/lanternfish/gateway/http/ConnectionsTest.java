@@ -1,0 +1,242 @@
+package dev.lanternfish.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.fakemodel.Answers;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How the client treats servers that defend themselves, misbehave or lie behind a proxy. */
+class ConnectionsTest extends ClientFixture {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  @Test
+  void cancelsAtADistanceCostNoOtherRequest() {
+    model.client().configure(Map.of("round_trip", "40ms", "max_resets", 200, "stalled", true));
+    connect(model.url(), Gateway.Http.HTTP_2, MINUTE);
+    List<Call> kept = sendAll("kept", 50);
+    List<Call> cancelled = sendAll("cancelled", 1000);
+
+    abort(cancelled);
+    List<Call> later = sendAll("later", 50);
+    model.client().configure(Map.of("stalled", false));
+
+    for (List<Call> calls : List.of(kept, later)) {
+      calls.forEach(call -> assertThat(call.ending()).contains(Answers.to(call.text).text()));
+    }
+    cancelled.forEach(call -> assertThat(call.ending()).isEqualTo("released"));
+    assertThat(model.client().stats().arrivals).isEqualTo(1100);
+  }
+
+  @Test
+  void aConnectionThatNobodyNeedsEndsAllItsStreamsAtOnce() {
+    model.client().configure(Map.of("max_resets", 200, "stalled", true));
+    connect(model.url(), Gateway.Http.HTTP_2, MINUTE);
+    List<Call> cancelled = sendAll("cancelled", 1000);
+
+    abort(cancelled);
+
+    await().until(() -> model.client().stats().abandoned == 1000);
+    cancelled.forEach(call -> assertThat(call.ending()).isEqualTo("released"));
+  }
+
+  @Test
+  void aConnectionThatDiesUnderSeveralRequestsBlamesNone() {
+    model.client().configure(Map.of("share_reset", 1, "reset_whole_conn", true, "stalled", true));
+    connect(model.url(), Gateway.Http.HTTP_2, MINUTE);
+    List<Call> shared = sendAll("shared", 3);
+    await().until(() -> onLoop(client::readyAlone));
+    Call alone = new Call("alone");
+    onLoop(
+        () -> {
+          client.sendAlone(target, alone.post(), alone);
+          client.flush(() -> true);
+          return true;
+        });
+
+    model.client().configure(Map.of("stalled", false));
+
+    shared.forEach(call -> assertThat(call.ending()).startsWith("lost: "));
+    assertThat(alone.ending()).startsWith("failed: ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP_2,000000040000000000 0000080700000000000000000000000000",
+    "HTTP_2,000006040000000000 000300000000",
+    "HTTP_1_1,''"
+  })
+  void aGatewayThatUsesNoConnectionGetsNoStorm(Gateway.Http http, String frames) throws Exception {
+    try (RawServer server =
+        new RawServer(
+            socket -> {
+              socket.getOutputStream().write(HexFormat.of().parseHex(frames.replace(" ", "")));
+              if (!frames.isEmpty()) {
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+              }
+            })) {
+      connect(server.url(), http, MINUTE);
+
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> onLoop(() -> !client.ready(64) && client.trouble() != null));
+      int before = server.accepted.get();
+      long start = System.nanoTime();
+      for (int i = 0; i < 500; i++) {
+        onLoop(() -> client.ready(64));
+        Thread.sleep(1);
+      }
+
+      long allowed = Duration.ofNanos(System.nanoTime() - start).toMillis() / 250 + 1;
+      assertThat(server.accepted.get() - before).isLessThanOrEqualTo(64 + (int) allowed);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void aReplyFarBeyondItsCapIsNotRead(Gateway.Http http) {
+    model.client().configure(Map.of("answer_tokens", 100_000));
+    connect(model.url(), http, MINUTE);
+
+    assertThat(call("long").ending()).isEqualTo("failed: " + Reply.TOO_LARGE);
+    model.client().configure(Map.of("answer_tokens", 0));
+    assertThat(call("short").ending()).contains(Answers.to("short").text());
+  }
+
+  @Test
+  void liteLlmsSlotIsHeldUntilItsCallEnds() throws Exception {
+    CountDownLatch finish = new CountDownLatch(1);
+    try (RawServer server =
+        new RawServer(
+            socket -> {
+              RawServer.head(socket.getInputStream());
+              if (new String(socket.getInputStream().readNBytes(58), UTF_8).contains("slow")) {
+                finish.await();
+              }
+              String reply = "HTTP/1.1 200 OK\r\nX-LiteLLM-Call-Id: 1\r\nConnection: close\r\n";
+              socket
+                  .getOutputStream()
+                  .write((reply + "Content-Length: 2\r\n\r\nok").getBytes(UTF_8));
+              socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            })) {
+      connect(server.url(), Gateway.Http.HTTP_1_1, MINUTE);
+      assertThat(call("quick").ending()).isEqualTo("ok");
+      Call slow = call("slow");
+      await().until(() -> slow.arrivals.get() == 1);
+
+      abort(List.of(slow));
+
+      assertThat(call("quick").ending()).isEqualTo("ok");
+      assertThat(slow.ending).isNotDone();
+      finish.countDown();
+      assertThat(slow.ending()).isEqualTo("released");
+    }
+  }
+
+  @Test
+  void tlsGoesThroughAProxyAndTrustsTheGatewaysOwnAuthority(@TempDir Path directory)
+      throws Exception {
+    CompletableFuture<String> asked = new CompletableFuture<>();
+    try (TlsFront front = new TlsFront(model.url(), "h2");
+        RawServer proxy = new RawServer(socket -> tunnel(socket, front.url("localhost"), asked))) {
+      URI url = front.url("localhost");
+      String address = proxy.url().getAuthority();
+      connect(
+          gateway(url, List.of(), front.certificateFile(directory).toString()),
+          Map.of("HTTPS_PROXY", "http://ana:p%40ss@" + address, "NO_PROXY", "host,.example"));
+
+      assertThat(call("row").ending()).contains(Answers.to("row").text());
+      assertThat(asked.join())
+          .startsWith("CONNECT localhost:" + url.getPort())
+          .contains("Basic YW5hOnBAc3M=");
+      assertThat(model.client().stats().arrivalsHttp2).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*", "example", ".example", "'other, LLM.example:443'"})
+  void noProxyNamesHostsAndDomains(String list) {
+    assertThat(
+            ForwardProxy.to("llm.example", 443, Map.of("https_proxy", "proxy:1", "no_proxy", list)))
+        .isNull();
+  }
+
+  @Test
+  void aMissingAuthorityIsNamed(@TempDir Path directory) throws Exception {
+    String file = directory.resolve("none.pem").toString();
+    try (TlsFront front = new TlsFront(model.url(), "h2")) {
+      connect(gateway(front.url("localhost"), List.of(), file), Map.of());
+      call("row");
+
+      assertThat(awaitTrouble())
+          .isEqualTo(
+              new GatewayClient.Trouble(
+                  "a worker's file " + file + " holds no PEM certificate", true));
+    }
+  }
+
+  @Test
+  void furtherHeadersComeFromTheEnvironmentAndAreNeverShown() throws Exception {
+    CompletableFuture<String> head = new CompletableFuture<>();
+    try (RawServer server =
+        new RawServer(socket -> head.complete(RawServer.head(socket.getInputStream())))) {
+      Gateway gateway = gateway(server.url(), List.of("AZURE", "TEAM"), null);
+      connect(gateway, Map.of("AZURE", "API-Key: secret\r\nx-a:1\n", "TEAM", "x-team: emea"));
+      call("row");
+
+      assertThat(head.join()).contains("api-key: secret\r\n", "x-a: 1\r\n", "x-team: emea\r\n");
+      for (String bad : List.of("secret", "", "Content-Length: 1")) {
+        assertThatThrownBy(() -> new Credentials(gateway, Map.of("AZURE", bad)).target(0))
+            .hasMessageEndingWith("no usable \"Name: value\" in AZURE");
+      }
+    }
+  }
+
+  private static Gateway gateway(URI url, List<String> headers, String caFile) {
+    return new Gateway(
+        "main", url, new Quota(0, 0, 0, 0), null, MINUTE, Gateway.Http.AUTO, null, headers, caFile);
+  }
+
+  private static void tunnel(Socket client, URI to, CompletableFuture<String> asked)
+      throws Exception {
+    asked.complete(RawServer.head(client.getInputStream()));
+    Socket behind = new Socket(InetAddress.getLoopbackAddress(), to.getPort());
+    client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
+    Thread.startVirtualThread(() -> TlsFront.copy(behind, client));
+    TlsFront.copy(client, behind);
+  }
+
+  private List<Call> sendAll(String name, int count) {
+    List<Call> calls = IntStream.range(0, count).mapToObj(i -> call(name + i)).toList();
+    await().until(() -> calls.stream().allMatch(call -> call.arrivals.get() == 1));
+    return calls;
+  }
+
+  private void abort(List<Call> calls) {
+    onLoop(
+        () -> {
+          calls.forEach(call -> call.exchange.abort());
+          return true;
+        });
+  }
+}
