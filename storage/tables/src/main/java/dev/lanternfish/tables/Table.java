@@ -12,6 +12,7 @@ import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.schema.TableSchema;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,6 +97,14 @@ public final class Table {
         .filter(partition -> partition.size() > 1)
         .flatMap(partition -> partition.stream().map(DataFile::location))
         .toList();
+  }
+
+  /** Whether this is the same table as an earlier one, and starts with the same columns. */
+  boolean continues(Table earlier) {
+    return id().equals(earlier.id())
+        && Collections.indexOfSubList(
+                metadata.schema().columns(), earlier.metadata.schema().columns())
+            == 0;
   }
 
   TableMetadata metadata() {

@@ -70,10 +70,10 @@ final class TableMerge {
     boolean checksAbsence = change.absence() == TableChange.Absence.CHECKED;
     if (checksAbsence || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
-      if ((checksAbsence && !their.added().isEmpty())
-          || their.removed().stream()
-              .map(DataFile::location)
-              .anyMatch(change.removed()::contains)) {
+      if (checksAbsence && !their.added().isEmpty()) {
+        throw ConflictException.of(new ConflictException.Race(before.name(), true));
+      }
+      if (their.removed().stream().map(DataFile::location).anyMatch(change.removed()::contains)) {
         throw ConflictException.on(before.name());
       }
     }

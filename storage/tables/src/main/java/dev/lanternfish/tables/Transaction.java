@@ -62,6 +62,7 @@ public final class Transaction implements AutoCloseable {
   private List<TableChange> changes = List.of();
   private CatalogSnapshot base;
   private CatalogSnapshot view;
+  private @Nullable String claimant;
 
   Transaction(Tables tables, Storage storage, CatalogSnapshot base, FileNames names) {
     this.tables = tables;
@@ -219,6 +220,25 @@ public final class Transaction implements AutoCloseable {
     record(name, changeOf(name));
   }
 
+  /**
+   * Has a job's transaction, which has done nothing yet, see one table as it now stands. The table
+   * may have gained columns, but those that the job has read must still be the same ones.
+   */
+  public void catchUp(TableName name, String job) {
+    Table seen = existing(name);
+    TableEntry newest =
+        TableEntry.find(tables.catalog().snapshot(), name)
+            .filter(now -> new Table(now, storage.metadata(), names).continues(seen))
+            .orElseThrow(
+                () ->
+                    new ConflictException(
+                        "table \"%s\" was dropped, renamed or altered while the job ran"
+                            .formatted(name)));
+    claimant = job;
+    base = base.with(newest.put());
+    view = base;
+  }
+
   public Savepoint savepoint() {
     return new Savepoint(steps.size(), changes);
   }
@@ -261,6 +281,7 @@ public final class Transaction implements AutoCloseable {
               newest -> {
                 // Kept, so that the next lost race starts from here.
                 changes = merged(newest, maxCost);
+                changes.forEach(change -> Claim.check(newest, change, claimant));
                 Change all = writes(changes, newest).and(replay(newest, true));
                 return all.and(last.apply(newest.with(all)));
               });

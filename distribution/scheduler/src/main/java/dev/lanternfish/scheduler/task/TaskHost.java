@@ -56,6 +56,7 @@ public final class TaskHost implements AutoCloseable {
               return completedFuture(null);
             });
     timer.scheduleWithFixedDelay(this::dropForsaken, 1, 1, SECONDS);
+    timer.scheduleWithFixedDelay(drivers::replaceStuckThreads, 100, 100, MILLISECONDS);
     Metrics.gauge("lanternfish.tasks.assignments", hosted, Map::size);
     Metrics.gauge("lanternfish.tasks.buffered.bytes", node.memory(), pool -> pool.usedBytes());
   }

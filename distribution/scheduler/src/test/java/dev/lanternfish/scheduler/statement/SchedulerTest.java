@@ -277,6 +277,25 @@ class SchedulerTest {
   }
 
   @Test
+  void scansThatWaitForTheStoreLeaveThreadsForOtherWork() {
+    TestNode worker = addWorker();
+    AtomicInteger held = new AtomicInteger();
+    int scans = 2 * Runtime.getRuntime().availableProcessors() + 4;
+    worker.beforeDataFile =
+        () -> {
+          if (held.incrementAndGet() <= scans) {
+            released.join();
+          }
+        };
+    for (int i = 0; i < scans; i++) {
+      read(start(new Limit(numbers, 0, 5), root -> new Limit(root, 0, 5)), TYPES);
+    }
+    eventually().until(() -> held.get() >= scans);
+
+    assertAllRows(read(start(numbers, root -> root), TYPES));
+  }
+
+  @Test
   void statementsQueueForMemoryAndCanBeCancelledThere() {
     TestNode worker = addWorker();
     try (TaskMemory other = worker.memory.account("other", false)) {

@@ -18,6 +18,11 @@ public final class DriverPool implements AutoCloseable {
   /** How far ahead of the running statements a new or woken one starts. */
   private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** A turn this long is held up, most likely by the store. */
+  private static final long STUCK_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int MAX_EXTRA_THREADS = 512;
+
   private final class Share {
     final long order = sharesMade++;
     final ArrayDeque<Ticket> runnable = new ArrayDeque<>();
@@ -48,13 +53,30 @@ public final class DriverPool implements AutoCloseable {
       new TreeSet<>(
           Comparator.<Share>comparingLong(share -> share.usedNanos)
               .thenComparingLong(share -> share.order));
+  private final Thread.Builder builder = Thread.ofPlatform().name("driver-", 0).daemon();
+  private final Map<Ticket, Long> turnStartNanos = new HashMap<>();
+  private final int threadCount;
+  private int threads;
+  private int stuckThreads;
   private long sharesMade;
   private long clockNanos;
   private boolean closed;
 
   public DriverPool(int threadCount) {
-    Thread.Builder builder = Thread.ofPlatform().name("driver-", 0).daemon();
-    for (int i = 0; i < threadCount; i++) {
+    this.threadCount = threadCount;
+    replaceStuckThreads();
+  }
+
+  /**
+   * Keeps enough threads free while some are stuck, so that scans that wait for the store stop no
+   * driver that does not. Call it a few times a second.
+   */
+  public synchronized void replaceStuckThreads() {
+    long now = System.nanoTime();
+    long stuck =
+        turnStartNanos.values().stream().filter(start -> now - start > STUCK_NANOS).count();
+    stuckThreads = (int) Math.min(stuck, MAX_EXTRA_THREADS);
+    for (; threads < threadCount + stuckThreads && !closed; threads++) {
       builder.start(this::work);
     }
   }
@@ -100,6 +122,11 @@ public final class DriverPool implements AutoCloseable {
   }
 
   private synchronized @Nullable Ticket take() throws InterruptedException {
+    if (threads > threadCount + stuckThreads) {
+      threads--;
+      notify();
+      return null;
+    }
     while (waiting.isEmpty()) {
       if (closed) {
         return null;
@@ -110,6 +137,7 @@ public final class DriverPool implements AutoCloseable {
     clockNanos = Math.max(clockNanos, share.usedNanos);
     Ticket ticket = share.runnable.remove();
     ticket.wokenEarly = false;
+    turnStartNanos.put(ticket, System.nanoTime());
     if (!share.runnable.isEmpty()) {
       waiting.add(share);
     }
@@ -118,6 +146,7 @@ public final class DriverPool implements AutoCloseable {
 
   private synchronized void giveBack(Ticket ticket, Driver.Turn turn, long nanos) {
     Share share = ticket.share;
+    turnStartNanos.remove(ticket);
     boolean wasWaiting = waiting.remove(share);
     share.usedNanos += nanos;
     if (wasWaiting) {

@@ -5,6 +5,7 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,11 @@ public final class Draft {
   public void add(Change more) {
     change = change.and(more);
     changed = null;
+  }
+
+  /** Adds a change that another module makes of the catalog as it now stands. */
+  public void apply(Function<CatalogSnapshot, Change> step) {
+    add(step.apply(current()));
   }
 
   /** The relation as it stands now, unless another transaction has dropped or renamed it. */

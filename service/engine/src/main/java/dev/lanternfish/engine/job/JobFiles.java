@@ -15,6 +15,7 @@ import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.Tables;
 import java.util.List;
 import java.util.Set;
@@ -112,6 +113,7 @@ final class JobFiles {
       catalog.remove(Entry.KEYSPACE, job);
     }
     catalog.add(Tables.unpin(job));
+    catalog.apply(latest -> Claim.release(job, latest));
   }
 
   /** Frees the space of a job that has been released, without waiting. */

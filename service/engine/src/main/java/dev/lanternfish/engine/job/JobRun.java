@@ -13,6 +13,7 @@ import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.protocol.Failure;
+import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class JobRun {
   private final JobEntry job;
   private final JobDefinition definition;
   private final JobFiles files;
+  private final TargetRaces races;
   private final Activity activity;
   private final Thread thread;
 
@@ -45,6 +47,7 @@ final class JobRun {
     this.job = job;
     this.definition = definition;
     files = new JobFiles(services, job);
+    races = new TargetRaces(services.catalog(), job);
     activity =
         new Activity(job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
     services.activities().begin(activity);
@@ -114,8 +117,14 @@ final class JobRun {
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
         activity.detach();
+        activity.countRows(-activity.rows());
         activity.checkNotCancelled();
-        if (Failure.passes(error)) {
+        if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
+          LOG.info(
+              "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
+          activity.waitFor("other writers: " + error.getMessage());
+          races.lost(conflict.race().get());
+        } else if (Failure.passes(error)) {
           activity.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
           LOG.info("Job {} starts over: {}", job.name(), error.getMessage());
@@ -133,6 +142,7 @@ final class JobRun {
 
   private void writeAndCommit(BooleanSupplier fresh) {
     try (var work = services.beginAt(definition.catalogVersion())) {
+      races.prepare(work);
       var caller = new JobCaller(services.catalog(), job.user(), definition, work, fresh, files);
 
       new Writes(new Scope(services, caller, activity, definition.parameters()))
@@ -161,6 +171,7 @@ final class JobRun {
     Edit outcome =
         catalog -> {
           saveProgress(catalog);
+          catalog.apply(latest -> Claim.release(job.name(), latest));
           if (!again) {
             held(catalog)
                 .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.stoppedBy(error)));

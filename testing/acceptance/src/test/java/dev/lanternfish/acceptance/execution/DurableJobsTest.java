@@ -2,6 +2,7 @@ package dev.lanternfish.acceptance.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -9,8 +10,13 @@ import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.Traffic;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Tables;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +32,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class DurableJobsTest {
   private static final int FILES = 12;
-  private static final int ROWS = 1800;
+  private static final int ROWS = 1200;
 
   /** Stamps each row when its answer has come, which shows whether it was done again later. */
   private static final String STAMPED = "$ask || '|' || clock_timestamp()";
@@ -196,5 +202,81 @@ class DurableJobsTest {
                 return store.list("jobs/").isEmpty();
               }
             });
+  }
+
+  @Test
+  void aJobThatMeetsOtherWritersRedoesOnlyWhatTheyTouched() throws Exception {
+    define("raced", UPDATE);
+    submit("raced", UPDATE);
+    stallPartWay(Set.of("raced"));
+    sql.run("UPDATE raced SET body = body WHERE id = 1");
+    sql.run("ALTER TABLE raced ADD COLUMN note text");
+    sql.run("INSERT INTO raced (id, body) VALUES (%1$d, 'ticket %1$d')".formatted(ROWS + 1));
+    sql.run("UPDATE raced SET note = 'kept' WHERE id = 2");
+
+    assertCommitted("raced", ROWS + 1);
+    assertThat(sql.rows("SELECT id FROM raced WHERE note = 'kept'")).containsExactly(List.of("2"));
+    // The samples of the one file that was rewritten are bought again.
+    assertThat(traffic("raced").answered).isLessThan(ROWS + 3L * ROWS / FILES);
+  }
+
+  @Test
+  void aJobGetsItsTurnAmongSteadyWritersAndLosesNoneOfTheirWrites() throws Exception {
+    rig.createTickets("busy", 3, 10);
+    sql.run("ALTER TABLE busy ADD COLUMN visits int DEFAULT 0");
+    sql.run(
+        "SUBMIT JOB busy AS UPDATE busy SET body = upper(body) WHERE (SELECT count(*) FROM generate_series(1, 3000000)) > 0");
+    int visits = 0;
+    while (sql.number("SELECT count(*) FROM system.jobs WHERE name = 'busy' AND state = 'running'")
+        > 0) {
+      sql.run("UPDATE busy SET visits = visits + 1");
+      visits++;
+    }
+
+    sql.run("WAIT FOR JOB busy");
+    assertThat(sql.rows("SELECT DISTINCT visits, body = upper(body) FROM busy"))
+        .containsExactly(List.of("" + visits, "t"));
+  }
+
+  @Test
+  void aResumedJobInsertsOnlyWhatIsStillMissing() throws Exception {
+    define("filled", "CREATE");
+    sql.run("CREATE TABLE filled (id bigint, answer text)");
+    String fill =
+        "INSERT INTO filled "
+            + SELECT
+            + "tickets WHERE id <= 100 AND id NOT IN (SELECT id FROM filled)";
+    sql.run("SET max_model_calls = 10");
+    submit("filled", fill);
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB filled"))
+        .hasFieldOrPropertyWithValue("SQLState", "53400");
+    sql.run("INSERT INTO filled SELECT id, 'by hand' FROM tickets WHERE id <= 60");
+
+    sql.run("RESET max_model_calls; RESUME JOB filled");
+
+    assertThat(sql.rows("WAIT FOR JOB filled"))
+        .containsExactly(List.of("filled", "committed", "40"));
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM filled"))
+        .containsExactly(List.of("100", "100"));
+  }
+
+  @Test
+  void aStoppedJobKeepsItsSourceFromCollection() throws Exception {
+    define("pinned", "CREATE");
+    rig.createTickets("source", 2, 20);
+    cluster.gateway().configure(Map.of("stalled", true));
+    submit("pinned", CREATE + "source");
+    sql.run("CANCEL JOB pinned");
+    sql.run("TRUNCATE source");
+    try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"));
+        Storage storage = new Storage(store, S3Settings.NONE)) {
+      Tables tables = new Tables(storage, new Catalog(store));
+      tables.retain(new TableName("public", "source"), Duration.ZERO);
+      assertThat(tables.collectGarbage()).isPositive();
+    }
+
+    sql.run("RESUME JOB pinned");
+
+    assertCommitted("pinned", 40);
   }
 }
