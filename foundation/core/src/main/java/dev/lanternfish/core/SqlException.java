@@ -20,11 +20,14 @@ public class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
   }
 
-  /** The first SqlException among the causes, or else an internal error that wraps the failure. */
+  /** The first SqlException or lack of memory among the causes, or else an internal error. */
   public static SqlException from(Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof SqlException found) {
         return found;
+      }
+      if (cause instanceof OutOfMemoryError) {
+        return Heap.shortage(failure);
       }
     }
     return new SqlException(

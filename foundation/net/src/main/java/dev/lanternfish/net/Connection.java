@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -50,6 +51,9 @@ final class Connection implements Link {
   // Used only on the network thread.
   private @Nullable Channel channel;
   private boolean open;
+
+  /** Whether a large message is going out a piece at a time, which the others must wait for. */
+  private boolean inPieces;
 
   Connection(Peer peer, Topic topic, EventLoop thread, Rpc.Receiver receiver) {
     this.peer = peer;
@@ -166,7 +170,7 @@ final class Connection implements Link {
       for (ByteBuf message; (message = queue.poll()) != null; ) {
         message.release();
       }
-    } else if (open && channel != null) {
+    } else if (open && channel != null && !inPieces) {
       writeQueued(channel);
     }
   }
@@ -179,6 +183,12 @@ final class Connection implements Link {
       int length = message.readableBytes();
       budget -= Integer.BYTES + length;
       batch = (batch == null ? socket.alloc().ioBuffer(2048) : batch).writeInt(length);
+      if (length > MessageDecoder.PIECE_BYTES) {
+        write(socket, batch);
+        inPieces = true;
+        writePiece(socket, message);
+        return;
+      }
       if (length >= COPY_BELOW_BYTES) {
         write(socket, batch);
         write(socket, message);
@@ -198,9 +208,30 @@ final class Connection implements Link {
     socket.flush();
   }
 
-  private void write(Channel socket, ByteBuf bytes) {
+  /** The socket copies all that it is given to native memory, so it gets one piece at a time. */
+  private void writePiece(Channel socket, ByteBuf message) {
+    write(
+            socket,
+            message.readRetainedSlice(
+                Math.min(message.readableBytes(), MessageDecoder.PIECE_BYTES)))
+        .addListener(
+            written ->
+                onThread(
+                    () -> {
+                      if (written.isSuccess() && message.isReadable()) {
+                        writePiece(socket, message);
+                      } else {
+                        message.release();
+                        inPieces = false;
+                        drain();
+                      }
+                    }));
+    socket.flush();
+  }
+
+  private ChannelFuture write(Channel socket, ByteBuf bytes) {
     int length = bytes.readableBytes();
-    socket
+    return socket
         .write(bytes)
         .addListener(
             written -> {

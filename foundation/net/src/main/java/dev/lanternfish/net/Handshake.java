@@ -61,7 +61,7 @@ final class Handshake {
 
   /** Allows large frames, now that the peer is known. */
   static void allowMessages(Channel channel) {
-    channel.pipeline().replace(FRAMES, FRAMES, frames(Link.MAX_MESSAGE_BYTES));
+    channel.pipeline().replace(FRAMES, FRAMES, new MessageDecoder());
   }
 
   static ByteBuf frame(Channel channel, Object message) {

@@ -9,6 +9,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -146,8 +147,8 @@ final class Requests implements Rpc.Receiver {
 
   private static void send(Link link, Kind kind, long id, String method, byte[] json) {
     byte[] name = method.getBytes(UTF_8);
-    ByteBuf frame = link.allocator().buffer(16 + name.length + json.length);
+    ByteBuf frame = link.allocator().buffer(16 + name.length);
     frame.writeByte(kind.ordinal()).writeLong(id).writeShort(name.length);
-    link.send(frame.writeBytes(name).writeBytes(json));
+    link.send(Unpooled.wrappedBuffer(frame.writeBytes(name), Unpooled.wrappedBuffer(json)));
   }
 }

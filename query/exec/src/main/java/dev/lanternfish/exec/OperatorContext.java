@@ -42,7 +42,7 @@ public final class OperatorContext implements AutoCloseable {
   }
 
   public SpillFile newSpillFile() {
-    SpillFile file = SpillFile.create(task.spillDirectory());
+    SpillFile file = SpillFile.create(task.spillDirectory(), task.memory());
     spillFiles.add(file);
     return file;
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr;
 
 import com.google.common.base.Ascii;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the parts of an expression that are the same for every row of a statement. */
 public final class ConstantFolder {
   private static final int MAX_QUOTED = 200;
+  private static final int MAX_LISTED = 1_000_000;
 
   private final StatementContext context;
   private final boolean raises;
@@ -42,10 +44,13 @@ public final class ConstantFolder {
 
   /** The value of an expression that reads no column. */
   public static @Nullable Object evaluate(Expr expr, StatementContext context) {
-    return new Compiler(context).compile(expr).evaluate(new Rows(new Page(1)::getBlock, 1)).get(0);
+    return expr instanceof Expr.Constant constant
+        ? constant.value()
+        : new Compiler(context).compile(expr).evaluate(new Rows(new Page(1)::getBlock, 1)).get(0);
   }
 
   private Expr visit(Expr expr) {
+    Effort.spend(Effort.OBJECT_BYTES);
     return switch (expr) {
       case Expr.ColumnRef _, Expr.Constant _ -> expr;
       case Expr.Special special when special.form() == Expr.Form.AND -> logic(special, false);
@@ -87,6 +92,25 @@ public final class ConstantFolder {
     if (call.arguments().stream().anyMatch(argument -> is(argument, null))
         && Functions.resolve(call.function(), Functions.types(call.arguments())).strict()) {
       return new Expr.Constant(call.type(), null);
+    }
+    boolean any = call.function().equals("= any");
+    if ((any || call.function().equals("<> all"))
+        && call.arguments().getLast() instanceof Expr.Constant array
+        && array.value() instanceof List<?> elements
+        && !elements.isEmpty()
+        && elements.size() <= MAX_LISTED) {
+      // As IN, it is searched rather than scanned, and a scan can skip files by it.
+      Expr value = call.arguments().getFirst();
+      SqlType type = array.type().elementType().unbounded();
+      List<Expr> operands =
+          new ArrayList<>(
+              List.of(
+                  value.type().equals(type)
+                      ? value
+                      : new Expr.Special(Expr.Form.CAST, List.of(value), type)));
+      elements.forEach(each -> operands.add(new Expr.Constant(type, each)));
+      Expr in = visit(new Expr.Special(Expr.Form.IN, List.copyOf(operands), call.type()));
+      return any ? in : new Expr.Special(Expr.Form.NOT, List.of(in), call.type());
     }
     return Comparison.isOperator(call.function()) ? CastUnwrapping.apply(call) : call;
   }

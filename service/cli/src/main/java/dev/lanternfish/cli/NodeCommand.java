@@ -91,7 +91,7 @@ final class NodeCommand extends ServerCommand {
       if (status != null) {
         status.write(node.self().sqlPort(), node.self().httpPort());
       }
-      Thread.currentThread().join();
+      HeapWatch.run();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr.Constant;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,9 +78,9 @@ final class Conversation {
   }
 
   private void attempt(Runnable step) {
-    try {
+    try (var _ = Effort.begin(new CompletableFuture<>())) {
       step.run();
-    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+    } catch (RuntimeException | VirtualMachineError | AssertionError e) {
       SqlException failure = SqlException.from(e);
       if (failure.state() == SqlState.INTERNAL_ERROR) {
         LOG.error("Internal error in session {}", session.cancelKey().processId(), e);

@@ -117,6 +117,8 @@ final class Inbox implements AutoCloseable {
       }
     } catch (SqlException e) {
       refusal = e;
+    } catch (OutOfMemoryError e) {
+      refusal = SqlException.from(e);
     } catch (IOException _) {
       // The connection has closed, at one end or the other.
     } finally {

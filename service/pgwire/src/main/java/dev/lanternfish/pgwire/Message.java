@@ -1,5 +1,6 @@
 package dev.lanternfish.pgwire;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.value.Texts;
@@ -69,6 +70,7 @@ record Message(char type, ByteBuffer body) {
   }
 
   String text(int length) {
+    Effort.spend(2L * length);
     Slice text = bytes(length);
     Texts.checkUtf8(text);
     return text.toStringUtf8();

@@ -1,6 +1,7 @@
 package dev.lanternfish.core.expr;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -53,7 +54,46 @@ public sealed interface Expr {
   record Call(String function, List<Expr> arguments, SqlType type) implements Expr {}
 
   /** Syntax that is not a function, most of which evaluates an argument only if a row needs it. */
-  record Special(Form form, List<Expr> arguments, SqlType type) implements Expr {}
+  record Special(Form form, @JsonIgnore List<Expr> arguments, SqlType type) implements Expr {
+    @JsonCreator
+    static Special fromJson(
+        @JsonProperty("form") Form form,
+        @JsonProperty("first") List<Expr> first,
+        @JsonProperty("rest") @Nullable Constant rest,
+        @JsonProperty("type") SqlType type) {
+      List<Expr> arguments = new ArrayList<>(first);
+      if (rest != null && rest.value() instanceof List<?> values) {
+        values.forEach(value -> arguments.add(new Constant(rest.type().elementType(), value)));
+      }
+      return new Special(form, List.copyOf(arguments), type);
+    }
+
+    @JsonProperty("first")
+    List<Expr> first() {
+      return arguments.subList(0, startOfList());
+    }
+
+    /** A long list of constants travels as one array, in a twentieth of the bytes. */
+    @JsonProperty("rest")
+    @Nullable Constant rest() {
+      List<Expr> rest = arguments.subList(startOfList(), arguments.size());
+      return rest.isEmpty()
+          ? null
+          : new Constant(
+              SqlType.arrayOf(rest.getFirst().type()),
+              rest.stream().map(each -> ((Constant) each).value()).toList());
+    }
+
+    private int startOfList() {
+      int start = arguments.size();
+      while (start > 0
+          && arguments.get(start - 1) instanceof Constant constant
+          && constant.type().equals(arguments.getLast().type())) {
+        start--;
+      }
+      return start;
+    }
+  }
 
   enum Form {
     AND,

@@ -1,5 +1,6 @@
 package dev.lanternfish.core.type;
 
+import dev.lanternfish.core.Effort;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
@@ -35,6 +36,7 @@ public final class Values {
   }
 
   public static List<@Nullable Object> readAll(SqlType type, Block block) {
+    Effort.spend((long) Effort.OBJECT_BYTES * block.getPositionCount());
     List<@Nullable Object> values = new ArrayList<>(block.getPositionCount());
     for (int position = 0; position < block.getPositionCount(); position++) {
       values.add(read(type, block, position));
@@ -57,7 +59,11 @@ public final class Values {
               .buildEntry(
                   elements ->
                       ((List<?>) value)
-                          .forEach(element -> write(type.elementType(), elements, element)));
+                          .forEach(
+                              element -> {
+                                Effort.spend(2 * Long.BYTES);
+                                write(type.elementType(), elements, element);
+                              }));
     }
   }
 
@@ -93,6 +99,7 @@ public final class Values {
 
   /** The bytes of a value whose layout is {@link Layout#BYTES}. */
   public static Slice encode(Object value) {
+    Effort.spend(weigh(value));
     return switch (value) {
       case BigDecimal number -> Numerics.encode(number);
       case Interval interval -> interval.encode();
@@ -103,11 +110,25 @@ public final class Values {
 
   /** The reverse of {@link #encode}. */
   public static Object decode(SqlType type, Slice bytes) {
+    Effort.spend(2L * bytes.length());
     return switch (type.kind()) {
       case NUMERIC -> Numerics.decode(bytes);
       case INTERVAL -> Interval.decode(bytes);
       case BYTEA -> bytes.copy();
       default -> bytes.toStringUtf8();
+    };
+  }
+
+  /** About what a value takes on the heap. */
+  public static long weigh(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> Effort.OBJECT_BYTES + 2L * text.length();
+      case Slice bytes -> (long) Effort.OBJECT_BYTES + bytes.length();
+      case Floats numbers -> Effort.OBJECT_BYTES + (long) Float.BYTES * numbers.size();
+      case List<?> elements ->
+          Effort.OBJECT_BYTES + elements.stream().mapToLong(Values::weigh).sum();
+      default -> Effort.OBJECT_BYTES;
     };
   }
 }

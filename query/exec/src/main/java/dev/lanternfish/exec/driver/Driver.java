@@ -1,5 +1,8 @@
 package dev.lanternfish.exec.driver;
 
+import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
@@ -18,6 +21,8 @@ final class Driver {
   private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
   private static final long MAX_PAGE_BYTES = 4 << 20;
+  private static final SqlException STOPPED =
+      new SqlException(SqlState.QUERY_CANCELED, "the task has ended");
 
   enum Turn {
     RUNNABLE,
@@ -63,7 +68,7 @@ final class Driver {
   private final AtomicLongArray rowsByNode;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final String statement;
-  private volatile boolean stopped;
+  private final CompletableFuture<SqlException> stopped = new CompletableFuture<>();
 
   /** The links before this one are closed. */
   private int first;
@@ -85,9 +90,9 @@ final class Driver {
     return done;
   }
 
-  /** Any thread may ask. The operators are closed at the driver's next turn. */
+  /** Any thread may ask. Work under way stops at its next {@link Effort} checkpoint. */
   void stop() {
-    stopped = true;
+    stopped.complete(STOPPED);
   }
 
   /**
@@ -96,8 +101,8 @@ final class Driver {
    * @param wake called when something that the driver waits for has happened
    */
   Turn run(long deadlineNanos, Runnable wake) {
-    try {
-      while (!stopped && !links.getLast().operator.isFinished()) {
+    try (var _ = Effort.begin(stopped)) {
+      while (!stopped.isDone() && !links.getLast().operator.isFinished()) {
         if (!movePages() && !pace() && mustWait(wake)) {
           return Turn.BLOCKED;
         }
@@ -109,9 +114,12 @@ final class Driver {
       done.complete(null);
     } catch (Throwable failure) {
       // First, so that the task has failed before a closed sink can look like the end of the rows.
-      done.completeExceptionally(failure);
+      done.completeExceptionally(
+          failure instanceof OutOfMemoryError ? SqlException.from(failure) : failure);
       closeBefore(links.size());
     }
+    // An idle thread may still refer to this driver, and must not keep its values alive.
+    links.clear();
     return Turn.FINISHED;
   }
 
@@ -185,7 +193,8 @@ final class Driver {
   private void closeBefore(int end) {
     for (; first < end; first++) {
       Link link = links.get(first);
-      try (OperatorContext _ = link.context) {
+      try (OperatorContext _ = link.context;
+          var _ = Effort.begin(new CompletableFuture<>())) {
         link.operator.close();
       } catch (RuntimeException e) {
         LOG.warn("query {}: an operator failed to close", statement, e);

@@ -64,7 +64,8 @@ public final class HeldPages implements Inlet {
       if (spilled == null && bytes <= MAX_MEMORY_BYTES && memory.tryResize(bytes)) {
         inMemory.add(page);
       } else {
-        spilled = spilled == null ? SpillFile.create(task.spillDirectory()) : spilled;
+        spilled =
+            spilled == null ? SpillFile.create(task.spillDirectory(), task.memory()) : spilled;
         spilled.append(page);
       }
       pages++;

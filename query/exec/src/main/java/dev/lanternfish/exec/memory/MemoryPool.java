@@ -28,6 +28,7 @@ public final class MemoryPool {
 
   private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
+  private final SpillSpace disk = new SpillSpace();
   private long usedBytes;
   private long callingBytes;
   private long refusedNanos = System.nanoTime() - LATELY.toNanos();
@@ -44,6 +45,10 @@ public final class MemoryPool {
    */
   public TaskMemory account(String statement, boolean calling) {
     return new TaskMemory(this, statement, calling);
+  }
+
+  SpillSpace disk() {
+    return disk;
   }
 
   public long capacity() {

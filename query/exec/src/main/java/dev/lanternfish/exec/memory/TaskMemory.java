@@ -82,6 +82,15 @@ public final class TaskMemory implements AutoCloseable {
     }
   }
 
+  /** Counts bytes that go to the node's disk, which has so many free, or fails with 53100. */
+  public void spill(long more, long freeBytes) {
+    pool.disk().take(statement, more, freeBytes);
+  }
+
+  public void unspill(long fewer) {
+    pool.disk().giveBack(statement, fewer);
+  }
+
   boolean tryGrow(long more) {
     synchronized (pool) {
       if (!hasRoomToSpare(more)) {

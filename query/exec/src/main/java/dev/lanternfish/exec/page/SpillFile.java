@@ -7,10 +7,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.exec.memory.TaskMemory;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,16 +30,22 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
   private static final int TRANSFER_BYTES = 128 << 10;
 
   private final FileChannel channel;
+  private final File directory;
+  private final TaskMemory account;
   private volatile long bytes;
+  private long accounted;
 
-  private SpillFile(FileChannel channel) {
+  private SpillFile(FileChannel channel, Path directory, TaskMemory account) {
     this.channel = channel;
+    this.directory = directory.toFile();
+    this.account = account;
   }
 
-  public static SpillFile create(Path directory) {
+  public static SpillFile create(Path directory, TaskMemory account) {
     try {
       Path file = Files.createTempFile(Files.createDirectories(directory), "spill", null);
-      return new SpillFile(FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE));
+      return new SpillFile(
+          FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE), directory, account);
     } catch (IOException e) {
       throw failure(e);
     }
@@ -45,6 +53,8 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
 
   public synchronized void append(Page page) {
     Slice encoded = PageCodec.encode(page);
+    account.spill(encoded.length(), directory.getUsableSpace());
+    accounted += encoded.length();
     try {
       channel.write(ByteBuffer.allocate(Integer.BYTES).putInt(0, encoded.length()));
       for (int done = 0; done < encoded.length(); ) {
@@ -107,7 +117,9 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
 
   /** Frees the disk space. It may be called more than once. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    account.unspill(accounted);
+    accounted = 0;
     try {
       channel.close();
     } catch (IOException e) {

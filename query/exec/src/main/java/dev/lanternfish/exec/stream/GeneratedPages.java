@@ -1,6 +1,7 @@
 package dev.lanternfish.exec.stream;
 
 import com.google.common.collect.AbstractIterator;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -86,6 +87,7 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
         if (row + 1 == input.getPositionCount()) {
           return false;
         }
+        Effort.spend(Effort.OBJECT_BYTES);
         row++;
         ordinal = 0;
         sets = open();

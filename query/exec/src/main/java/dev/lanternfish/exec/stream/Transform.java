@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A projection over a filter, either of which may be absent. They are evaluated as one. */
 public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projections) {
+  private static final int MANY_COLUMNS = 32;
+
   /** As much of the top of a plan as makes one transform, which may be nothing. */
   public static Transform of(PlanNode node) {
     PlanNode below = node instanceof Project project ? project.input() : node;
@@ -23,7 +25,7 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
       return new Transform(below, null, projections);
     }
     // Left alone, the filter can still join a scan, and keep it from decoding columns.
-    return projections.stream().anyMatch(Inflation::isPossible)
+    return mayInflate(projections)
         ? new Transform(filter, null, projections)
         : new Transform(filter.input(), filter.condition(), projections);
   }
@@ -36,7 +38,12 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
 
   /** Whether a page of ordinary size might not fit in memory once these expressions have run. */
   public boolean mayInflate() {
-    return (filter != null && Inflation.isPossible(filter))
+    return (filter != null && Inflation.isPossible(filter)) || mayInflate(projections);
+  }
+
+  private static boolean mayInflate(List<Expr> projections) {
+    return projections.stream().filter(each -> !(each instanceof Expr.ColumnRef)).count()
+            > MANY_COLUMNS
         || projections.stream().anyMatch(Inflation::isPossible);
   }
 

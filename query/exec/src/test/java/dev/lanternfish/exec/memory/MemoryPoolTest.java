@@ -75,4 +75,16 @@ class MemoryPoolTest {
     assertThatThrownBy(() -> pool.account("q", false).reserve().resize(70 * MB, "a sort"))
         .hasMessageContaining("a sort needs 70 MB");
   }
+
+  @Test
+  void spillTakesOnlyAShareOfTheDiskAndTheStatementThatPassesItFails() {
+    TaskMemory hog = pool.account("hog", false);
+    hog.spill(250 * MB, 1000 * MB);
+    assertThatThrownBy(() -> hog.spill(MB, 750 * MB)).hasMessageContaining("one statement");
+    pool.account("b", false).spill(200 * MB, 750 * MB);
+    TaskMemory late = pool.account("late", false);
+    assertThatThrownBy(() -> late.spill(51 * MB, 550 * MB)).hasMessageContaining("together");
+    hog.unspill(250 * MB);
+    late.spill(51 * MB, 800 * MB);
+  }
 }

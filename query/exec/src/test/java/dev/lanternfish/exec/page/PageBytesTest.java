@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.memory.MemoryPool;
 import io.trino.spi.Page;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ class PageBytesTest {
 
   @Test
   void aSpillFileCanBeReadTwiceAndLeavesNothing(@TempDir Path directory) {
-    try (SpillFile file = SpillFile.create(directory)) {
+    try (SpillFile file = SpillFile.create(directory, new MemoryPool(0).account("q", false))) {
       PAGES.forEach(file::append);
       for (int pass = 0; pass < 2; pass++) {
         assertThat(file)

@@ -18,7 +18,6 @@ import dev.lanternfish.expr.aggregate.AggregateFunction.Partial;
 import dev.lanternfish.expr.aggregate.AggregateFunction.RowOrder;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.key.Ordering;
-import dev.lanternfish.expr.value.Intervals;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -67,7 +66,7 @@ public final class Aggregates {
         "sum(interval) interval",
         RESULT,
         IGNORED,
-        _ -> new Reduction((a, b) -> Intervals.add((Interval) a, (Interval) b)));
+        _ -> new Reduction((a, b) -> IntervalAverage.plus((Interval) a, (Interval) b)));
     add("avg(interval) interval", BYTES, IGNORED, _ -> new Folds(_ -> new IntervalAverage()));
   }
 

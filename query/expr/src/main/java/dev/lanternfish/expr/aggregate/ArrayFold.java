@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.aggregate;
 
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ final class ArrayFold implements Fold {
   public long add(List<Vector> arguments, int row) {
     Object element = arguments.getFirst().get(row);
     elements.add(element);
-    return Long.BYTES + Reduction.weigh(element);
+    return Long.BYTES + Values.weigh(element);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
@@ -17,7 +19,7 @@ final class IntervalAverage implements Fold.Mergeable {
   public long add(List<Vector> arguments, int row) {
     if (arguments.getFirst().get(row) instanceof Interval value) {
       count++;
-      sum = Intervals.add(sum, value);
+      sum = plus(sum, value);
     }
     return 0;
   }
@@ -35,6 +37,14 @@ final class IntervalAverage implements Fold.Mergeable {
   @Override
   public void merge(SliceInput saved) {
     count += saved.readLong();
-    sum = Intervals.add(sum, Interval.decode(saved.readSlice(saved.available())));
+    sum = plus(sum, Interval.decode(saved.readSlice(saved.available())));
+  }
+
+  static Interval plus(Interval a, Interval b) {
+    try {
+      return Intervals.add(a, b);
+    } catch (ArithmeticException e) {
+      throw Errors.outOfRange(SqlType.INTERVAL);
+    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.lanternfish.expr.aggregate;
 
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.Vector;
-import io.airlift.slice.Slice;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -17,17 +17,6 @@ final class Reduction implements Accumulator {
     this.combine = combine;
   }
 
-  /** About what a value takes on the heap. */
-  static long weigh(@Nullable Object value) {
-    return switch (value) {
-      case null -> 0;
-      case String text -> 48 + 2L * text.length();
-      case Slice bytes -> 48L + bytes.length();
-      case List<?> elements -> 48 + elements.stream().mapToLong(Reduction::weigh).sum();
-      default -> 48;
-    };
-  }
-
   @Override
   public void growTo(int groupCount) {
     values = ObjectArrays.grow(values, groupCount);
@@ -40,7 +29,7 @@ final class Reduction implements Accumulator {
       Object kept = values[groups[row]];
       if (next != null) {
         values[groups[row]] = kept == null ? next : combine.apply(kept, next);
-        valueBytes += weigh(values[groups[row]]) - weigh(kept);
+        valueBytes += Values.weigh(values[groups[row]]) - Values.weigh(kept);
       }
     }
   }

@@ -70,8 +70,7 @@ final class TextFold implements Fold {
     }
     String added =
         text == null ? next : Objects.requireNonNullElse(separator.of(arguments, row), "") + next;
-    text = (text == null ? new StringBuilder() : text).append(added);
-    Texts.checkLength(text.length());
+    text = Texts.append(text == null ? new StringBuilder() : text, added);
     return 4L * added.length();
   }
 

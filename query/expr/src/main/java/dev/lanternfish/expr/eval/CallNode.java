@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.eval;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.Kernel;
@@ -57,6 +58,7 @@ record CallNode(
   }
 
   private Vector call(List<Vector> values, int size) {
+    Effort.spend(size);
     try {
       return kernel.apply(new Kernel.Batch(values, size, type, context));
     } catch (ArithmeticException | DateTimeException e) {

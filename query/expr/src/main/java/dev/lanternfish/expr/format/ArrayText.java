@@ -1,18 +1,23 @@
 package dev.lanternfish.expr.format;
 
 import com.google.common.base.CharMatcher;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.expr.value.Texts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An array's text, such as <code>{1,NULL,"a b"}</code>. */
 final class ArrayText {
   private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\f\013");
   private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("{},\"\\").or(SPACE);
+
+  private static final Pattern BEYOND_ONE_DIMENSION =
+      Pattern.compile("(?s)\\[-?\\d+:-?\\d+].*=|\\{\\s*\\{");
 
   private final String body;
   private int position;
@@ -22,11 +27,12 @@ final class ArrayText {
   }
 
   static String format(List<?> elements, Function<Object, String> formatElement) {
-    StringJoiner out = new StringJoiner(",", "{", "}");
-    for (Object element : elements) {
-      out.add(element == null ? "NULL" : quote(formatElement.apply(element)));
-    }
-    return out.toString();
+    return Texts.join(
+        elements.stream()
+            .map(element -> element == null ? "NULL" : quote(formatElement.apply(element))),
+        ",",
+        "{",
+        "}");
   }
 
   private static String quote(String text) {
@@ -37,7 +43,7 @@ final class ArrayText {
 
   static List<@Nullable Object> parse(String text, Function<String, Object> parseElement) {
     String braced = SPACE.trimFrom(text);
-    if (braced.matches("(?s)\\[-?\\d+:-?\\d+].*=.*|\\{\\s*\\{.*")) {
+    if (BEYOND_ONE_DIMENSION.matcher(braced).lookingAt()) {
       throw SqlException.unsupported("an array with several dimensions or its own bounds");
     }
     if (!braced.startsWith("{") || !braced.endsWith("}")) {
@@ -48,6 +54,7 @@ final class ArrayText {
     for (boolean more = !reader.body.isBlank();
         more;
         more = reader.position++ < reader.body.length()) {
+      Effort.spend(Effort.OBJECT_BYTES);
       String element = reader.nextElement();
       elements.add(element == null ? null : parseElement.apply(element));
     }

@@ -12,7 +12,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The arguments of one call. The typed accessors are for arguments that are not NULL. */
-public record Row(Kernel.Batch batch, int position) {
+public final class Row {
+  private final Kernel.Batch batch;
+  private final int position;
+
+  /** Each argument is decoded once, however often a function asks for it. */
+  private final @Nullable Object[] decoded;
+
+  public Row(Kernel.Batch batch, int position) {
+    this.batch = batch;
+    this.position = position;
+    this.decoded = new Object[count()];
+  }
+
+  public Kernel.Batch batch() {
+    return batch;
+  }
+
+  public int position() {
+    return position;
+  }
+
   public int count() {
     return batch.arguments().size();
   }
@@ -31,7 +51,10 @@ public record Row(Kernel.Batch batch, int position) {
   }
 
   public @Nullable Object nullable(int index) {
-    return batch.argument(index).get(position);
+    if (decoded[index] == null) {
+      decoded[index] = batch.argument(index).get(position);
+    }
+    return decoded[index];
   }
 
   public Object value(int index) {

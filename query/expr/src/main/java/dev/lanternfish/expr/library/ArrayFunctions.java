@@ -1,6 +1,6 @@
 package dev.lanternfish.expr.library;
 
-import com.google.common.base.Splitter;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -94,11 +93,15 @@ public final class ArrayFunctions {
                 .toList());
     library.add("trim_array(T[], int4) T[]", ArrayFunctions::trim);
     library.add("array_to_string(T[], text, text?) text", ArrayFunctions::join).seesNulls();
-    library.add("string_to_array(text, text, text?) text[]", ArrayFunctions::split).seesNulls();
+    library
+        .add(
+            "string_to_array(text, text, text?) text[]",
+            row -> row.nullable(0) == null ? null : split(row).toList())
+        .seesNulls();
     library
         .addSet(
             "string_to_table(text, text, text?) text",
-            row -> split(row) instanceof List<?> fields ? fields.stream() : Stream.empty())
+            row -> row.nullable(0) == null ? Stream.empty() : split(row))
         .seesNulls();
     library.addSet("unnest(T[]) T", row -> row.array(0).stream());
     library.addSet(
@@ -144,14 +147,26 @@ public final class ArrayFunctions {
 
   private static Predicate<Object> memberOf(Row row, int index) {
     Set<Object> members = new TreeSet<>(Ordering.ofValues(row.type(index).elementType()));
-    row.array(index).stream().filter(Objects::nonNull).forEach(members::add);
-    return element -> element != null && members.contains(element);
+    row.array(index).stream()
+        .filter(Objects::nonNull)
+        .forEach(
+            member -> {
+              Effort.spend(Effort.OBJECT_BYTES);
+              members.add(member);
+            });
+    return element -> {
+      Effort.spend(1);
+      return element != null && members.contains(element);
+    };
   }
 
   private static Predicate<Object> isSought(Row row) {
     Comparator<Object> order = Comparator.nullsLast(Ordering.ofValues(row.type(1)));
     Object sought = row.nullable(1);
-    return element -> order.compare(element, sought) == 0;
+    return element -> {
+      Effort.spend(Effort.OBJECT_BYTES);
+      return order.compare(element, sought) == 0;
+    };
   }
 
   private static Stream<Long> positions(Row row) {
@@ -211,28 +226,31 @@ public final class ArrayFunctions {
       return null;
     }
     String forNull = row.count() > 2 ? (String) row.nullable(2) : null;
-    return row.array(0).stream()
-        .map(
-            element ->
-                element == null
-                    ? forNull
-                    : TextFormat.format(row.type(0).elementType(), element, row.zone()))
-        .filter(Objects::nonNull)
-        .collect(Collectors.joining(row.text(1)));
+    return Texts.join(
+        row.array(0).stream()
+            .map(
+                element ->
+                    element == null
+                        ? forNull
+                        : TextFormat.format(row.type(0).elementType(), element, row.zone()))
+            .filter(Objects::nonNull),
+        row.text(1));
   }
 
-  private static @Nullable Object split(Row row) {
-    if (!(row.nullable(0) instanceof String text)) {
-      return null;
-    }
-    if (text.isEmpty()) {
-      return List.of();
-    }
+  private static Stream<@Nullable String> split(Row row) {
+    String text = row.text(0);
     Object forNull = row.count() > 2 ? row.nullable(2) : null;
     Stream<String> fields =
-        !(row.nullable(1) instanceof String delimiter)
-            ? text.codePoints().mapToObj(Character::toString)
-            : delimiter.isEmpty() ? Stream.of(text) : Splitter.on(delimiter).splitToStream(text);
-    return fields.map(field -> field.equals(forNull) ? null : field).toList();
+        text.isEmpty()
+            ? Stream.empty()
+            : row.nullable(1) instanceof String delimiter
+                ? Texts.split(text, delimiter)
+                : text.codePoints()
+                    .mapToObj(
+                        c -> {
+                          Effort.spend(Effort.OBJECT_BYTES);
+                          return Character.toString(c);
+                        });
+    return fields.map(field -> field.equals(forNull) ? null : field);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
@@ -83,6 +84,7 @@ public final class CastKernels {
       SqlType to,
       boolean explicit,
       StatementContext context) {
+    Effort.spend(Effort.OBJECT_BYTES);
     if (value == null) {
       return null;
     }

@@ -10,9 +10,9 @@ import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import dev.lanternfish.expr.value.JsonValues;
+import dev.lanternfish.expr.value.Texts;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Making json and jsonb. */
@@ -28,9 +28,11 @@ final class JsonBuilding {
               type,
               "J_build_array(any?...)",
               row ->
-                  IntStream.range(0, row.count())
-                      .mapToObj(i -> toJson(row, i))
-                      .collect(Collectors.joining(", ", "[", "]")))
+                  Texts.join(
+                      IntStream.range(0, row.count()).mapToObj(i -> toJson(row, i)),
+                      ", ",
+                      "[",
+                      "]"))
           .seesNulls();
       add(library, type, "J_build_object(any?...)", row -> object(row, type)).seesNulls();
       add(library, type, "J_object(text[], text[]?)", JsonBuilding::fromTexts);
@@ -55,13 +57,16 @@ final class JsonBuilding {
     if (row.count() % 2 != 0) {
       throw Errors.invalidParameter("argument list must have even number of elements");
     }
-    return IntStream.range(0, row.count() / 2)
-        .mapToObj(
-            i ->
-                JsonValues.toKey(type, row.nullable(2 * i), row.type(2 * i), row.zone())
-                    + " : "
-                    + toJson(row, 2 * i + 1))
-        .collect(Collectors.joining(", ", "{", "}"));
+    return Texts.join(
+        IntStream.range(0, row.count() / 2)
+            .mapToObj(
+                i ->
+                    JsonValues.toKey(type, row.nullable(2 * i), row.type(2 * i), row.zone())
+                        + " : "
+                        + toJson(row, 2 * i + 1)),
+        ", ",
+        "{",
+        "}");
   }
 
   /** An object of strings, from keys and values that alternate or come in two arrays. */
@@ -71,16 +76,19 @@ final class JsonBuilding {
     if (apart ? texts.size() != row.array(1).size() : texts.size() % 2 != 0) {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "each key must have one value");
     }
-    return IntStream.range(0, apart ? texts.size() : texts.size() / 2)
-        .mapToObj(
-            i ->
-                JsonValues.toKey(texts.get(apart ? i : 2 * i), SqlType.TEXT, row.zone())
-                    + " : "
-                    + JsonValues.toJson(
-                        apart ? row.array(1).get(i) : texts.get(2 * i + 1),
-                        SqlType.TEXT,
-                        row.zone()))
-        .collect(Collectors.joining(", ", "{", "}"));
+    return Texts.join(
+        IntStream.range(0, apart ? texts.size() : texts.size() / 2)
+            .mapToObj(
+                i ->
+                    JsonValues.toKey(texts.get(apart ? i : 2 * i), SqlType.TEXT, row.zone())
+                        + " : "
+                        + JsonValues.toJson(
+                            apart ? row.array(1).get(i) : texts.get(2 * i + 1),
+                            SqlType.TEXT,
+                            row.zone())),
+        ", ",
+        "{",
+        "}");
   }
 
   private static String pretty(String json, String lineStart) {
@@ -89,12 +97,15 @@ final class JsonBuilding {
     }
     boolean object = JsonText.shape(json) == Shape.OBJECT;
     String inner = lineStart + "    ";
-    return JsonText.parts(json).stream()
-        .map(
-            part ->
-                inner
-                    + (object ? JsonText.quote(part.key()) + ": " : "")
-                    + pretty(part.json(), inner))
-        .collect(Collectors.joining(",", object ? "{" : "[", lineStart + (object ? "}" : "]")));
+    return Texts.join(
+        JsonText.parts(json).stream()
+            .map(
+                part ->
+                    inner
+                        + (object ? JsonText.quote(part.key()) + ": " : "")
+                        + pretty(part.json(), inner)),
+        ",",
+        object ? "{" : "[",
+        lineStart + (object ? "}" : "]"));
   }
 }

@@ -11,7 +11,9 @@ import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -101,7 +103,8 @@ final class JsonEditing {
                         : Stream.of(new Part("", json))));
   }
 
-  private static String without(String json, List<?> keys) {
+  private static String without(String json, List<?> unwanted) {
+    Set<?> keys = new HashSet<>(unwanted);
     Shape shape = JsonText.shape(container(json));
     return assemble(
         shape,

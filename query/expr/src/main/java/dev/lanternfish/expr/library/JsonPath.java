@@ -10,6 +10,7 @@ import dev.lanternfish.expr.regex.Regex;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
+import dev.lanternfish.expr.value.Texts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +84,7 @@ final class JsonPath {
     add.accept(
         "jsonb_path_query_first(jsonb, text) jsonb", items -> items.findFirst().orElse(null));
     add.accept(
-        "jsonb_path_query_array(jsonb, text) jsonb",
-        items -> items.collect(Collectors.joining(", ", "[", "]")));
+        "jsonb_path_query_array(jsonb, text) jsonb", items -> Texts.join(items, ", ", "[", "]"));
     add.accept("jsonb_path_exists(jsonb, text) bool", items -> items.findAny().isPresent());
     library.alias("@?", "jsonb_path_exists");
     library.addKernel(

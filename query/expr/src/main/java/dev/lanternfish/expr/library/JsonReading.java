@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.primitives.Ints;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -206,8 +207,10 @@ final class JsonReading {
             wanted ->
                 offered.stream()
                     .anyMatch(
-                        part ->
-                            part.key().equals(wanted.key())
-                                && containsAlike(part.json(), wanted.json())));
+                        part -> {
+                          Effort.spend(1);
+                          return part.key().equals(wanted.key())
+                              && containsAlike(part.json(), wanted.json());
+                        }));
   }
 }

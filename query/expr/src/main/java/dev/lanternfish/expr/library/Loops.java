@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.Vector;
@@ -47,7 +48,12 @@ final class Loops {
     return batch -> {
       ByteRanges bytes = batch.argument(0).bytes();
       long[] result = new long[batch.size()];
-      Arrays.setAll(result, row -> function.applyAsLong(bytes.slice(row)));
+      Arrays.setAll(
+          result,
+          row -> {
+            Effort.spend(1);
+            return function.applyAsLong(bytes.slice(row));
+          });
       return batch.result(result);
     };
   }
@@ -60,6 +66,7 @@ final class Loops {
     ByteRanges bytes = batch.argument(0).bytes();
     VariableWidthBlockBuilder out = new VariableWidthBlockBuilder(null, batch.size(), batch.size());
     for (int row = 0; row < batch.size(); row++) {
+      Effort.spend(3L * bytes.length(row));
       out.writeEntry(function.apply(bytes.slice(row), row));
     }
     return Vector.of(batch.type(), out.buildValueBlock());

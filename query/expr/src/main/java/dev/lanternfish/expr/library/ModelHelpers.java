@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.knuddels.jtokkit.Encodings;
 import com.knuddels.jtokkit.api.Encoding;
 import com.knuddels.jtokkit.api.EncodingType;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -26,10 +27,12 @@ final class ModelHelpers {
       Suppliers.memoize(
           () -> Encodings.newLazyEncodingRegistry().getEncoding(EncodingType.O200K_BASE));
 
+  private static final int COUNTED_AT_ONCE = 1 << 16;
+
   private ModelHelpers() {}
 
   static void declare(Library library) {
-    library.add("ai_count_tokens(text) int4", row -> TOKENS.get().countTokensOrdinary(row.text(0)));
+    library.add("ai_count_tokens(text) int4", row -> countTokens(row.text(0)));
     for (String type : List.of("float4[]", "float8[]")) {
       library.addKernel(
           "cosine_similarity(" + type + ", " + type + ") float8",
@@ -41,6 +44,24 @@ final class ModelHelpers {
                 .apply(batch);
           });
     }
+  }
+
+  /** In pieces that end with a word where they can, since no token spans such a place. */
+  private static int countTokens(String text) {
+    int tokens = 0;
+    for (int start = 0, end; start < text.length(); start = end) {
+      int most = Math.min(text.length(), start + COUNTED_AT_ONCE);
+      end = most;
+      while (end > start
+          && end < text.length()
+          && !(text.charAt(end) == ' ' && Character.isLetter(text.charAt(end - 1)))) {
+        end--;
+      }
+      end = end == start ? most : end;
+      Effort.spend(end - start);
+      tokens += TOKENS.get().countTokensOrdinary(text.substring(start, end));
+    }
+    return tokens;
   }
 
   private static Vector elements(Block arrays, int position) {

@@ -1,8 +1,10 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.base.Splitter;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
@@ -76,6 +78,7 @@ public final class Quoting {
     for (int i = 0; i < row.count(); i++) {
       String text =
           row.nullable(i) == null ? null : TextFormat.format(row.type(i), row.value(i), row.zone());
+      Effort.spend(Values.weigh(text));
       out.add(
           text == null
               ? ""
@@ -102,8 +105,8 @@ public final class Quoting {
         String padding = " ".repeat(Math.max(0, width - Texts.length(piece)));
         piece = specifier.group(2) == null ? padding + piece : piece + padding;
       }
-      specifier.appendReplacement(out, Matcher.quoteReplacement(piece));
-      Texts.checkLength(out.length());
+      specifier.appendReplacement(out, "");
+      Texts.append(out, piece);
     }
     return specifier.appendTail(out).toString();
   }

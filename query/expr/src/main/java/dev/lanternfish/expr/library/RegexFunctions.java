@@ -1,18 +1,20 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.regex.MeteredText;
 import dev.lanternfish.expr.regex.Regex;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +62,8 @@ final class RegexFunctions {
         row -> replace(row, wanted(row, row.text(3, ""))));
     library.add(
         "regexp_replace(text, text, text, int4, int4?, text?) text", RegexFunctions::replaceNth);
-    library.add("regexp_split_to_array(text, text, text?) text[]", RegexFunctions::split);
-    library.addSet("regexp_split_to_table(text, text, text?) text", row -> split(row).stream());
+    library.add("regexp_split_to_array(text, text, text?) text[]", row -> split(row).toList());
+    library.addSet("regexp_split_to_table(text, text, text?) text", RegexFunctions::split);
     library.add(
         "regexp_count(text, text, int4?, text?) int4", row -> from(once(row, 3), row, 2).count());
     library.add(
@@ -151,19 +153,21 @@ final class RegexFunctions {
   private static String replace(Row row, Stream<Regex.Match> chosen) {
     String text = row.text(0);
     StringBuilder out = new StringBuilder();
+    // Plain text and references alternate.
+    List<String> replacement =
+        row.text(2).indexOf('\\') < 0
+            ? List.of(row.text(2))
+            : List.of(REFERENCE.splitWithDelimiters(MeteredText.unlimited(row.text(2)), -1));
     int copied = 0;
     for (Iterator<Regex.Match> matches = chosen.iterator(); matches.hasNext(); ) {
       Regex.Match match = matches.next();
-      out.append(text, copied, match.start())
-          .append(
-              REFERENCE
-                  .matcher(row.text(2))
-                  .replaceAll(
-                      reference ->
-                          Matcher.quoteReplacement(
-                              referent(text, match, reference.group(1).charAt(0)))));
+      out.append(text, copied, match.start());
+      for (int i = 0; i < replacement.size(); i++) {
+        Texts.append(
+            out,
+            i % 2 == 0 ? replacement.get(i) : referent(text, match, replacement.get(i).charAt(1)));
+      }
       copied = match.end();
-      Texts.checkLength(out.length());
     }
     return out.append(text, copied, text.length()).toString();
   }
@@ -180,24 +184,34 @@ final class RegexFunctions {
   }
 
   /** An empty match splits nothing at the ends of the text, or straight after another match. */
-  private static List<String> split(Row row) {
+  private static Stream<String> split(Row row) {
     String text = row.text(0);
-    List<String> fields = new ArrayList<>();
-    int from = 0;
-    for (Regex.Match match : once(row, 2).matches(text, 0).toList()) {
-      if (match.start() < text.length() && match.end() > from) {
-        fields.add(text.substring(from, match.start()));
-        from = match.end();
-      }
-    }
-    fields.add(text.substring(from));
-    return fields;
+    Iterator<Regex.Match> matches = once(row, 2).matches(text, 0).iterator();
+    return Streams.stream(
+        new AbstractIterator<String>() {
+          private int from;
+
+          @Override
+          protected @Nullable String computeNext() {
+            int start = from;
+            while (matches.hasNext()) {
+              Regex.Match match = matches.next();
+              if (match.start() < text.length() && match.end() > start) {
+                from = match.end();
+                return text.substring(start, match.start());
+              }
+            }
+            from = -1;
+            return start < 0 ? endOfData() : text.substring(start);
+          }
+        });
   }
 
   private static String fromSimilar(String pattern) {
     StringBuilder out = new StringBuilder("^(?:");
     boolean inBracket = false;
     for (int i = 0; i < pattern.length(); i++) {
+      Effort.spend(Long.BYTES);
       char c = pattern.charAt(i);
       if (c == '\\' && i + 1 < pattern.length()) {
         out.append(c).append(pattern.charAt(++i));

@@ -1,7 +1,6 @@
 package dev.lanternfish.expr.library;
 
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Ints;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.format.TextFormat;
@@ -13,21 +12,26 @@ import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
-import io.airlift.slice.Slices;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.text.Normalizer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
+import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 
 /** Functions on text, which count in code points. */
 final class StringFunctions {
+  private static final int NORMALIZED_AT_ONCE = 8192;
+  private static final char FIRST_MARK = 0x300;
+
   private StringFunctions() {}
 
   static void declare(Library library) {
     declareOnBytes(library);
     for (String operands : List.of("text, text", "text, scalar", "scalar, text")) {
-      library.add("||(" + operands + ") text", row -> checked(asText(row, 0) + asText(row, 1)));
+      library.add("||(" + operands + ") text", row -> concat(asText(row, 0), asText(row, 1)));
     }
     library.add("concat(any...) text", row -> join(row, 0, "")).seesNulls();
     library
@@ -75,9 +79,10 @@ final class StringFunctions {
     library.add("overlay(text, text, int4, int4?) text", StringFunctions::overlay);
     library.add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0));
     library.add("chr(int4) text", row -> character(row.integer(0)));
-    library.add("normalize(text, text?) text", row -> Normalizer.normalize(row.text(0), form(row)));
+    library.add("normalize(text, text?) text", row -> normalize(row.text(0), form(row)));
     library.add(
-        "is_normalized(text, text?) bool", row -> Normalizer.isNormalized(row.text(0), form(row)));
+        "is_normalized(text, text?) bool",
+        row -> normalize(row.text(0), form(row)).equals(row.text(0)));
     library.add("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.add("to_hex(int8) text", row -> Long.toHexString(row.whole(0)));
   }
@@ -137,9 +142,9 @@ final class StringFunctions {
     return length;
   }
 
-  private static String checked(String text) {
-    Texts.checkLength(text.length());
-    return text;
+  private static String concat(String left, String right) {
+    Effort.spend(Texts.checkLength((long) left.length() + right.length()));
+    return left + right;
   }
 
   private static String asText(Row row, int index) {
@@ -147,11 +152,11 @@ final class StringFunctions {
   }
 
   private static String join(Row row, int first, String separator) {
-    return checked(
+    return Texts.join(
         IntStream.range(first, row.count())
             .filter(i -> row.nullable(i) != null)
-            .mapToObj(i -> TextFormat.format(row.type(i), row.value(i), row.zone()))
-            .collect(Collectors.joining(separator)));
+            .mapToObj(i -> TextFormat.format(row.type(i), row.value(i), row.zone())),
+        separator);
   }
 
   private static Normalizer.Form form(Row row) {
@@ -162,10 +167,30 @@ final class StringFunctions {
     return Normalizer.Form.valueOf(name);
   }
 
+  /** In pieces that start where nothing combines, since a run of marks takes quadratic time. */
+  private static String normalize(String text, Normalizer.Form form) {
+    StringBuilder out = new StringBuilder();
+    for (int start = 0, end; start < text.length(); start = end) {
+      end = Math.min(text.length(), start + NORMALIZED_AT_ONCE);
+      while (end < text.length()
+          && text.charAt(end) >= FIRST_MARK
+          && !Character.isIdeographic(text.charAt(end))) {
+        if (--end == start) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "cannot normalize a word of over " + NORMALIZED_AT_ONCE + " characters");
+        }
+      }
+      Texts.append(out, Normalizer.normalize(text.substring(start, end), form));
+    }
+    return out.toString();
+  }
+
   private static String capitalize(String text) {
     StringBuilder out = new StringBuilder(text.length());
     boolean inWord = false;
-    for (int c : text.codePoints().toArray()) {
+    for (var each = Texts.codePoints(text).iterator(); each.hasNext(); ) {
+      int c = each.nextInt();
       out.appendCodePoint(inWord ? Character.toLowerCase(c) : Character.toUpperCase(c));
       inWord = Texts.isAlphanumeric(c);
     }
@@ -173,15 +198,23 @@ final class StringFunctions {
   }
 
   private static int position(String text, String sought) {
-    int index = text.indexOf(sought);
+    int index = Texts.indexOf(text, sought, 0);
     return index < 0 ? 0 : text.codePointCount(0, index) + 1;
   }
 
   private static String trim(Row row, boolean leading, boolean trailing) {
-    int[] trimmed = row.text(1, " ").codePoints().toArray();
-    Slice text = Slices.utf8Slice(row.text(0));
-    Slice rest = leading ? SliceUtf8.leftTrim(text, trimmed) : text;
-    return (trailing ? SliceUtf8.rightTrim(rest, trimmed) : rest).toStringUtf8();
+    BitSet trimmed = new BitSet();
+    Texts.codePoints(row.text(1, " ")).forEach(trimmed::set);
+    String text = row.text(0);
+    int start = 0;
+    int end = text.length();
+    while (leading && start < end && trimmed.get(text.codePointAt(start))) {
+      start += Character.charCount(text.codePointAt(start));
+    }
+    while (trailing && start < end && trimmed.get(text.codePointBefore(end))) {
+      end -= Character.charCount(text.codePointBefore(end));
+    }
+    return text.substring(start, end);
   }
 
   private static String padding(Row row) {
@@ -193,35 +226,28 @@ final class StringFunctions {
   }
 
   private static String repeat(String text, long times) {
-    Texts.checkLength(text.length() * Math.max(0, times));
+    Effort.spend(Texts.checkLength(text.length() * Math.max(0, times)));
     return text.repeat((int) Math.max(0, times));
   }
 
   private static String replace(String text, String sought, String replacement) {
-    if (sought.isEmpty()) {
-      return text;
-    }
-    if ((long) text.length() * replacement.length() > Texts.MAX_LENGTH) {
-      Texts.checkLength(
-          text.length()
-              + (Splitter.on(sought).splitToStream(text).count() - 1)
-                  * (replacement.length() - sought.length()));
-    }
-    return text.replace(sought, replacement);
+    boolean small =
+        (long) text.length() * Math.max(sought.length(), replacement.length()) < 1 << 20;
+    return small && !sought.isEmpty()
+        ? text.replace(sought, replacement)
+        : Texts.join(Texts.split(text, sought), replacement);
   }
 
   private static String translate(String text, String from, String to) {
-    int[] sources = from.codePoints().toArray();
-    int[] targets = to.codePoints().toArray();
+    Int2IntMap targets = new Int2IntOpenHashMap();
+    PrimitiveIterator.OfInt rest = to.codePoints().iterator();
+    Texts.codePoints(from)
+        .forEach(c -> targets.putIfAbsent(c, rest.hasNext() ? rest.nextInt() : -1));
     StringBuilder out = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            c -> {
-              int index = Ints.indexOf(sources, c);
-              if (index < targets.length) {
-                out.appendCodePoint(index < 0 ? c : targets[index]);
-              }
-            });
+    Texts.codePoints(text)
+        .map(c -> targets.getOrDefault(c, c))
+        .filter(c -> c >= 0)
+        .forEach(out::appendCodePoint);
     return out.toString();
   }
 
@@ -229,10 +255,8 @@ final class StringFunctions {
     if (place == 0) {
       throw Errors.invalidParameter("field position must not be zero");
     }
-    List<String> fields =
-        delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
-    int index = place > 0 ? place - 1 : fields.size() + place;
-    return index >= 0 && index < fields.size() ? fields.get(index) : "";
+    long index = place > 0 ? place - 1 : Texts.split(text, delimiter).count() + place;
+    return index < 0 ? "" : Texts.split(text, delimiter).skip(index).findFirst().orElse("");
   }
 
   private static String overlay(Row row) {

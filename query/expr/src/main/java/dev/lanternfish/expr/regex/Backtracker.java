@@ -31,12 +31,12 @@ final class Backtracker {
   }
 
   boolean isFoundIn(String text) {
-    return withinStack(pattern.matcher(new MeteredText(text))::find);
+    return withinStack(pattern.matcher(metered(text))::find);
   }
 
   /** From an offset, the next match. */
   IntFunction<Optional<Regex.Match>> search(String text) {
-    MeteredText metered = new MeteredText(text);
+    MeteredText metered = metered(text);
     Matcher matcher = matcher(metered);
     return from ->
         withinStack(
@@ -48,7 +48,7 @@ final class Backtracker {
 
   /** What the groups catch in a stretch that is known to match. */
   List<@Nullable String> groupsOf(String text, Regex.Match stretch) {
-    Matcher matcher = matcher(new MeteredText(text)).region(stretch.start(), stretch.end());
+    Matcher matcher = matcher(metered(text)).region(stretch.start(), stretch.end());
     return withinStack(matcher::matches) ? match(matcher).groups() : List.of();
   }
 
@@ -92,43 +92,11 @@ final class Backtracker {
     }
   }
 
-  private static SqlException tooMuch() {
-    return SqlException.unsupported("a regular expression that needs this much backtracking");
+  private static MeteredText metered(String text) {
+    return new MeteredText(text, STEPS_PER_CHARACTER * (text.length() + 100L));
   }
 
-  /** A text that counts the reads of its characters. */
-  private static final class MeteredText implements CharSequence {
-    private final String text;
-    private long steps;
-    private int furthest;
-
-    MeteredText(String text) {
-      this.text = text;
-      this.steps = STEPS_PER_CHARACTER * (text.length() + 100L);
-    }
-
-    @Override
-    public char charAt(int index) {
-      if (--steps < 0) {
-        throw tooMuch();
-      }
-      furthest = Math.max(furthest, index);
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
+  static SqlException tooMuch() {
+    return SqlException.unsupported("a regular expression that needs this much backtracking");
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.regex;
 
 import com.google.common.base.Ascii;
+import dev.lanternfish.expr.value.Texts;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,8 +71,9 @@ final class CharacterClasses {
     for (String members : BY_PROPERTY.values()) {
       if (result.contains(members)) {
         result =
-            result.replace(
-                members, RANGES.computeIfAbsent(new Part(members, last), CharacterClasses::ranges));
+            Texts.join(
+                Texts.split(result, members),
+                RANGES.computeIfAbsent(new Part(members, last), CharacterClasses::ranges));
       }
     }
     return result;

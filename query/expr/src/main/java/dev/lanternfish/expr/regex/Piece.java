@@ -51,7 +51,7 @@ record Piece(
       List<Piece> pieces, String separator, Preference preference, boolean mayBeEmpty) {
     long size = pieces.stream().mapToLong(Piece::size).sum();
     if (size > MAX_SIZE) {
-      throw RegexSyntax.invalid("regular expression is too complex");
+      throw RegexSyntax.tooComplex();
     }
     return new Piece(
         pieces.stream().map(Piece::linear).collect(Collectors.joining(separator)),

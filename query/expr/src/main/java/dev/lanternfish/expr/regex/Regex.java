@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Texts;
 import java.util.List;
@@ -20,10 +21,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled pattern. Any thread may use it. */
 public final class Regex {
+  private static final int KEPT_PIECES = 32_000;
+
   /** RE2/J locks a pattern while it picks a machine, so each thread keeps its own. */
   private static final ThreadLocal<Cache<List<String>, Regex>> RECENT =
       ThreadLocal.withInitial(
-          () -> CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(32).build());
+          () ->
+              CacheBuilder.newBuilder()
+                  .concurrencyLevel(1)
+                  .maximumWeight(KEPT_PIECES)
+                  .<List<String>, Regex>weigher(
+                      (key, regex) ->
+                          (int)
+                              (KEPT_PIECES / 32
+                                  + regex.syntax.whole().size()
+                                  + key.getFirst().length() / 8))
+                  .build());
+
+  private static final int MAX_CHARACTERS = 200_000;
+
+  /** With its classes written out. RE2/J cannot be stopped while it compiles. */
+  private static final int MAX_WRITTEN_OUT = 400_000;
+
+  /** A search of fewer steps, characters times pieces of the pattern, needs no checkpoint. */
+  private static final long QUICK_STEPS = 1 << 20;
 
   private final RegexSyntax syntax;
   private final @Nullable Pattern linear;
@@ -47,6 +68,9 @@ public final class Regex {
   }
 
   private Regex(String source, String flags) {
+    if (source.length() > MAX_CHARACTERS) {
+      throw RegexSyntax.tooComplex();
+    }
     Options options = Options.of(source, flags);
     RegexSyntax parsed = new RegexSyntax(options, false);
     mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true), options));
@@ -67,6 +91,9 @@ public final class Regex {
   }
 
   private static Pattern compile(String pattern, int preference) {
+    if (pattern.length() > MAX_WRITTEN_OUT) {
+      throw RegexSyntax.tooComplex();
+    }
     try {
       return Pattern.compile(pattern, Pattern.DOTALL | preference);
     } catch (PatternSyntaxException e) {
@@ -83,7 +110,9 @@ public final class Regex {
 
   public boolean isFoundIn(String text) {
     Pattern pattern = linearFor(text);
-    return pattern == null ? backtracker.get().isFoundIn(text) : pattern.matcher(text).find();
+    return pattern == null
+        ? backtracker.get().isFoundIn(text)
+        : pattern.matcher(stoppable(text)).find();
   }
 
   /**
@@ -96,6 +125,7 @@ public final class Regex {
             search.apply(from),
             Optional::isPresent,
             last -> {
+              Effort.spend(Effort.OBJECT_BYTES);
               Match match = last.orElseThrow();
               int step =
                   match.end() > match.start()
@@ -131,10 +161,12 @@ public final class Regex {
   private IntFunction<Optional<Match>> search(String text) {
     Pattern pattern = linearFor(text);
     if (pattern == null
-        || (prefersShortest() && !syntax.firstMatchIsBest() && pattern.matcher(text).find())) {
+        || (prefersShortest()
+            && !syntax.firstMatchIsBest()
+            && pattern.matcher(stoppable(text)).find())) {
       return backtracker.get().search(text);
     }
-    Matcher matcher = pattern.matcher(text);
+    Matcher matcher = pattern.matcher(stoppable(text));
     return from ->
         matcher.find(from)
             ? Optional.of(
@@ -151,6 +183,12 @@ public final class Regex {
     return beyondAscii == null || CharMatcher.ascii().matchesAllOf(text)
         ? linear
         : beyondAscii.get();
+  }
+
+  private CharSequence stoppable(String text) {
+    return text.length() * (syntax.whole().size() + 1) < QUICK_STEPS
+        ? text
+        : MeteredText.unlimited(text);
   }
 
   private boolean prefersShortest() {

@@ -70,6 +70,10 @@ final class RegexSyntax {
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }
 
+  static SqlException tooComplex() {
+    return invalid("regular expression is too complex");
+  }
+
   Piece whole() {
     return whole;
   }
@@ -110,7 +114,7 @@ final class RegexSyntax {
 
   private Piece alternatives(int depth) {
     if (depth > MAX_DEPTH) {
-      throw invalid("regular expression is too complex");
+      throw tooComplex();
     }
     int groupsBefore = groups;
     int lazyBefore = lazyQuantifiers;

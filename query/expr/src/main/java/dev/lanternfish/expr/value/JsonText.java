@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -20,7 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +65,7 @@ public final class JsonText {
   private JsonText() {}
 
   public static Shape shape(String json) {
+    Effort.spend(1);
     return switch (json.stripLeading().charAt(0)) {
       case '{' -> Shape.OBJECT;
       case '[' -> Shape.ARRAY;
@@ -92,6 +93,7 @@ public final class JsonText {
           List<Part> parts = new ArrayList<>();
           boolean container = parser.currentToken().isStructStart();
           while (container && !parser.nextValue().isStructEnd()) {
+            Effort.spend(2 * Effort.OBJECT_BYTES);
             String key = Objects.requireNonNullElse(parser.currentName(), "");
             int start = (int) parser.currentTokenLocation().getCharOffset();
             parser.skipChildren().finishToken();
@@ -115,6 +117,7 @@ public final class JsonText {
   }
 
   public static String quote(String text) {
+    Effort.spend(4L * text.length());
     StringBuilder out = new StringBuilder(text.length() + 2).append('"');
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
@@ -122,6 +125,7 @@ public final class JsonText {
       if (escape >= 0) {
         out.append('\\').append("\"\\bfnrt".charAt(escape));
       } else if (c < ' ') {
+        Effort.spend(Effort.OBJECT_BYTES);
         out.append("\\u").append(HexFormat.of().toHexDigits(c));
       } else {
         out.append(c);
@@ -169,22 +173,26 @@ public final class JsonText {
 
   private static String print(JsonParser parser, UnaryOperator<BigDecimal> numbers)
       throws IOException {
+    Effort.spend(2 * Effort.OBJECT_BYTES);
     switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, String> members = new TreeMap<>(KEY_ORDER);
         while (parser.nextValue() != JsonToken.END_OBJECT) {
           members.put(checkString(parser.currentName()), print(parser, numbers));
         }
-        StringJoiner out = new StringJoiner(", ", "{", "}");
-        members.forEach((key, value) -> out.add(quote(key) + ": " + value));
-        return out.toString();
+        return Texts.join(
+            members.entrySet().stream()
+                .map(member -> quote(member.getKey()) + ": " + member.getValue()),
+            ", ",
+            "{",
+            "}");
       }
       case START_ARRAY -> {
-        StringJoiner out = new StringJoiner(", ", "[", "]");
+        StringBuilder out = new StringBuilder("[");
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          out.add(print(parser, numbers));
+          Texts.append(out.append(out.length() > 1 ? ", " : ""), print(parser, numbers));
         }
-        return out.toString();
+        return out.append(']').toString();
       }
       case VALUE_STRING -> {
         return quote(checkString(parser.getText()));
@@ -210,6 +218,7 @@ public final class JsonText {
   }
 
   private static <T> T read(String json, Reader<T> reader) {
+    Effort.spend(2L * json.length());
     try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
       if (parser.nextToken() != null) {
         T result = reader.read(parser);

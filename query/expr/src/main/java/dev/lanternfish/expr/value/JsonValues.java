@@ -7,7 +7,6 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** SQL values as JSON text. */
@@ -19,9 +18,11 @@ public final class JsonValues {
       return "null";
     }
     if (value instanceof List<?> elements) {
-      return elements.stream()
-          .map(element -> toJson(element, type.elementType(), zone))
-          .collect(Collectors.joining(",", "[", "]"));
+      return Texts.join(
+          elements.stream().map(element -> toJson(element, type.elementType(), zone)),
+          ",",
+          "[",
+          "]");
     }
     String text = TextFormat.format(type, value, zone);
     return switch (type.kind()) {

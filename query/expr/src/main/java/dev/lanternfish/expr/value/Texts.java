@@ -2,11 +2,17 @@ package dev.lanternfish.expr.value;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import io.airlift.slice.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Strings measured in code points, as PostgreSQL measures them. */
 public final class Texts {
@@ -14,6 +20,8 @@ public final class Texts {
   public static final int MAX_LENGTH = 1 << 26;
 
   public static final int MAX_NAME_BYTES = 63;
+
+  private static final int SHORT = 16;
 
   private Texts() {}
 
@@ -63,6 +71,7 @@ public final class Texts {
     return kept;
   }
 
+  /** Refuses a text that is too long, before it is built. */
   public static int checkLength(long length) {
     if (length > MAX_LENGTH) {
       throw new SqlException(
@@ -70,6 +79,76 @@ public final class Texts {
           "requested length too large: the limit is " + MAX_LENGTH + " characters");
     }
     return (int) length;
+  }
+
+  /** Adds a piece to a text that is being built. */
+  public static StringBuilder append(StringBuilder out, CharSequence piece) {
+    int length = checkLength((long) out.length() + piece.length());
+    Effort.spend(length > out.capacity() ? 3L * length : piece.length());
+    return out.append(piece);
+  }
+
+  public static String join(Stream<? extends CharSequence> pieces, String separator) {
+    return join(pieces, separator, "", "");
+  }
+
+  public static String join(
+      Stream<? extends CharSequence> pieces, String separator, String prefix, String suffix) {
+    StringBuilder out = new StringBuilder(prefix);
+    boolean[] started = {false};
+    pieces.forEachOrdered(
+        piece -> {
+          append(append(out, started[0] ? separator : ""), piece);
+          started[0] = true;
+        });
+    return out.append(suffix).toString();
+  }
+
+  /** As {@link String#indexOf}, which can take the product of the lengths and cannot be stopped. */
+  public static int indexOf(String text, String sought, int from) {
+    if (sought.length() <= SHORT) {
+      return text.indexOf(sought, from);
+    }
+    String start = sought.substring(0, SHORT);
+    int found = text.indexOf(start, from);
+    while (found >= 0 && !text.startsWith(sought, found)) {
+      Effort.spend(1);
+      found = text.indexOf(start, found + 1);
+    }
+    return found;
+  }
+
+  /** The fields between the delimiters, made as they are asked for. */
+  public static Stream<String> split(String text, String delimiter) {
+    if (delimiter.isEmpty()) {
+      return Stream.of(text);
+    }
+    return Streams.stream(
+        new AbstractIterator<String>() {
+          private int start;
+
+          @Override
+          protected @Nullable String computeNext() {
+            if (start > text.length()) {
+              return endOfData();
+            }
+            Effort.spend(Effort.OBJECT_BYTES);
+            int found = indexOf(text, delimiter, start);
+            String field = text.substring(start, found < 0 ? text.length() : found);
+            start += field.length() + delimiter.length();
+            return field;
+          }
+        });
+  }
+
+  /** The code points, with a checkpoint at each. */
+  public static IntStream codePoints(String text) {
+    return text.codePoints()
+        .map(
+            c -> {
+              Effort.spend(Integer.BYTES);
+              return c;
+            });
   }
 
   /** Refuses bytes that are not UTF-8 or that hold a zero. */

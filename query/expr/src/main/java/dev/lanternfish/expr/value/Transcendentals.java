@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.value;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -16,6 +17,9 @@ public final class Transcendentals {
 
   /** Longer results would hold a thread for seconds. */
   private static final int MAX_DIGITS = 3000;
+
+  private static final BigDecimal NEAR = new BigDecimal("0.00001");
+  private static final BigDecimal MOST_MULTIPLICATIONS = BigDecimal.valueOf(1_000_000);
 
   private Transcendentals() {}
 
@@ -37,25 +41,19 @@ public final class Transcendentals {
     double digits =
         Math.clamp(value.doubleValue() / Math.log(10), -2000, Decimals.MAX_WHOLE_DIGITS);
     return compute(
-        context -> BigDecimalMath.exp(value, context),
-        digits,
-        Decimals.resultScale((int) digits, value.scale()));
+        context -> exp(value, context), digits, Decimals.resultScale((int) digits, value.scale()));
   }
 
   public static BigDecimal ln(BigDecimal value) {
     int digits = lnDigits(value);
     return compute(
-        context -> BigDecimalMath.log(value, context),
-        digits,
-        Decimals.resultScale(digits, value.scale()));
+        context -> ln(value, context), digits, Decimals.resultScale(digits, value.scale()));
   }
 
   public static BigDecimal log(BigDecimal base, BigDecimal value) {
     int digits = lnDigits(value) - lnDigits(base);
     return compute(
-        context ->
-            BigDecimalMath.log(value, context)
-                .divide(Decimals.nonZero(BigDecimalMath.log(base, context)), context),
+        context -> ln(value, context).divide(Decimals.nonZero(ln(base, context)), context),
         Math.max(0, digits),
         Decimals.resultScale(digits, Math.max(base.scale(), value.scale())));
   }
@@ -70,10 +68,60 @@ public final class Transcendentals {
                   ? Decimals.resultScale(0, Math.max(base.scale(), exponent.scale()))
                   : Decimals.MIN_DIGITS);
     }
+    boolean nearOne = base.abs().subtract(BigDecimal.ONE).abs().compareTo(NEAR) < 0;
     double digits =
-        Math.clamp(magnitude(base) * exponent.doubleValue(), -2000, Decimals.MAX_WHOLE_DIGITS);
+        Math.clamp(
+            nearOne
+                ? ln(base.abs(), MathContext.DECIMAL64).multiply(exponent).doubleValue()
+                    / Math.log(10)
+                : magnitude(base) * exponent.doubleValue(),
+            -2000,
+            Decimals.MAX_WHOLE_DIGITS);
     int scale = Decimals.resultScale((int) digits, Math.max(base.scale(), exponent.scale()));
-    return compute(context -> BigDecimalMath.pow(base, exponent, context), digits, scale);
+    if (whole && exponent.abs().compareTo(MOST_MULTIPLICATIONS) <= 0) {
+      return compute(
+          context -> BigDecimalMath.pow(base.round(wider(context)), exponent.longValue(), context),
+          digits,
+          scale);
+    }
+    BigDecimal size =
+        compute(
+            context -> exp(ln(base.abs(), wider(context)).multiply(exponent), context),
+            digits,
+            scale);
+    return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? size.negate() : size;
+  }
+
+  private static BigDecimal exp(BigDecimal value, MathContext context) {
+    return BigDecimalMath.exp(
+        value.setScale(wider(context).getPrecision(), RoundingMode.HALF_UP), context);
+  }
+
+  /** The library is given only values of moderate size, since for others it can take minutes. */
+  private static BigDecimal ln(BigDecimal value, MathContext context) {
+    MathContext wider = wider(context);
+    BigDecimal fromOne = value.subtract(BigDecimal.ONE).round(wider);
+    if (fromOne.abs().compareTo(NEAR) < 0) {
+      BigDecimal sum = fromOne;
+      BigDecimal power = fromOne;
+      for (int n = 2; n <= wider.getPrecision() / NEAR.scale() + 1; n++) {
+        power = power.multiply(fromOne.negate(), wider);
+        sum = sum.add(power.divide(BigDecimal.valueOf(n), wider), wider);
+      }
+      return sum;
+    }
+    int exponent = value.precision() - value.scale() - 1;
+    BigDecimal rest = BigDecimalMath.log(value.round(wider).scaleByPowerOfTen(-exponent), wider);
+    Effort.spend(1);
+    return exponent == 0
+        ? rest
+        : rest.add(
+            BigDecimalMath.log(BigDecimal.TEN, wider).multiply(BigDecimal.valueOf(exponent)),
+            wider);
+  }
+
+  private static MathContext wider(MathContext context) {
+    return new MathContext(context.getPrecision() + GUARD_DIGITS);
   }
 
   public static void checkPower(double base, double exponent, boolean wholeExponent) {

@@ -1,30 +1,39 @@
 package dev.lanternfish.expr.vector;
 
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One value for every row. */
 public final class ConstantVector extends Vector {
   private final @Nullable Object value;
-  private final Vector single;
+
+  /** The value encoded, which a function on objects never asks for. */
+  private final Supplier<Vector> single;
 
   public ConstantVector(SqlType type, @Nullable Object value, int size) {
-    this(value, Vector.of(type, Values.block(type, Collections.singletonList(value))), size);
+    this(
+        type,
+        value,
+        Suppliers.memoize(
+            () -> Vector.of(type, Values.block(type, Collections.singletonList(value)))),
+        size);
   }
 
-  private ConstantVector(@Nullable Object value, Vector single, int size) {
-    super(single.type(), size);
+  private ConstantVector(SqlType type, @Nullable Object value, Supplier<Vector> single, int size) {
+    super(type, size);
     this.value = value;
     this.single = single;
   }
 
   public ConstantVector resize(int size) {
-    return new ConstantVector(value, single, size);
+    return new ConstantVector(type(), value, single, size);
   }
 
   @Override
@@ -49,17 +58,17 @@ public final class ConstantVector extends Vector {
 
   @Override
   public Block toBlock() {
-    return RunLengthEncodedBlock.create(single.toBlock(), size());
+    return RunLengthEncodedBlock.create(single.get().toBlock(), size());
   }
 
   @Override
   public long[] longs() {
-    return repeat(single.longs()[0]);
+    return repeat(single.get().longs()[0]);
   }
 
   @Override
   public @Nullable DecimalVector decimals() {
-    DecimalVector one = single.decimals();
+    DecimalVector one = single.get().decimals();
     if (one == null) {
       return null;
     }

@@ -5,7 +5,9 @@ import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.plan.logical.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -37,6 +39,8 @@ public final class Lazy {
      */
     Term replace(Term part, List<Term> guard);
   }
+
+  private static final int FEW_ARMS = 8;
 
   private final Predicate<Term> costly;
   private final Replacer replacer;
@@ -98,14 +102,41 @@ public final class Lazy {
     List<Term> arguments = term.arguments();
     List<Term> walked = new ArrayList<>();
     List<Term> undecided = guard;
+    boolean exclusive = isLong(term) && armsExcludeEachOther(term);
     for (int i = 0; i + 1 < arguments.size(); i += 2) {
-      Term condition = walk(arguments.get(i), Wanted.WHETHER_TRUE, undecided);
+      Term condition = walk(arguments.get(i), Wanted.WHETHER_TRUE, exclusive ? guard : undecided);
       walked.add(condition);
-      walked.add(walk(arguments.get(i + 1), wanted, with(undecided, Logic.isTrue(condition))));
+      walked.add(
+          walk(
+              arguments.get(i + 1),
+              wanted,
+              with(exclusive ? guard : undecided, Logic.isTrue(condition))));
       undecided = with(undecided, isNotTrue(condition));
     }
     walked.add(walk(arguments.getLast(), wanted, undecided));
     return new Term.Special(Form.CASE, walked, term.type());
+  }
+
+  /** Whether it is a CASE with so many arms that no guard should list all the arms before it. */
+  public static boolean isLong(Term term) {
+    return Logic.is(term, Form.CASE) && term.arguments().size() / 2 > FEW_ARMS;
+  }
+
+  /** Whether every arm compares the same value with another integer. */
+  private static boolean armsExcludeEachOther(Term.Special choice) {
+    List<Term> arguments = choice.arguments();
+    Set<Long> seen = new HashSet<>();
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      if (!(arguments.get(i) instanceof Term.Call test
+          && test.function().equals("=")
+          && test.arguments().getFirst().equals(arguments.getFirst().arguments().getFirst())
+          && test.arguments().getLast() instanceof Term.Literal literal
+          && literal.value() instanceof Long number
+          && seen.add(number))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Term coalesce(Term.Special term, Wanted wanted, List<Term> guard) {

@@ -14,7 +14,6 @@ public final class Jvm {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
-          "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseG1GC",
           "-Dio.netty.leakDetection.level=disabled");
 
@@ -44,7 +43,9 @@ public final class Jvm {
 
   /** Short pauses, since a gateway that is slow to acknowledge requests slows their senders. */
   public static List<String> forFakeModel() {
-    return Stream.concat(COMMON.stream(), Stream.of("-XX:MaxGCPauseMillis=10")).toList();
+    return Stream.concat(
+            COMMON.stream(), Stream.of("-XX:+ExitOnOutOfMemoryError", "-XX:MaxGCPauseMillis=10"))
+        .toList();
   }
 
   /** Runs {@code lanternfish ARGUMENTS} on this process's JDK and class path. */

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.activity;
 
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -315,5 +316,10 @@ public final class Activity {
   /** Bounds a text that is kept after the statement has ended. */
   static String cut(String text) {
     return Ascii.truncate(text, MAX_TEXT_LENGTH, "...");
+  }
+
+  /** Lets a cancel stop this thread's work on the statement, until the result is closed. */
+  public Effort effort() {
+    return Effort.begin(cancelled);
   }
 }

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.StoreException;
@@ -22,6 +23,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -39,6 +42,12 @@ public final class TableSink implements PageSink {
   private static final Logger LOG = LoggerFactory.getLogger(TableSink.class);
   private static final long FILE_BYTES = 128 << 20;
   private static final long WAITING_BYTES = 512 << 10;
+
+  /** What a writer takes for a column of text before it has any rows. */
+  private static final long COLUMN_BYTES = 128 << 10;
+
+  /** A wide table's writer is too large to keep, so its files are written whole and in turn. */
+  private static final Lock WIDE_WRITER = new ReentrantLock(true);
 
   /** What {@link WriteTarget#descriptor} holds. */
   public record Descriptor(String metadataLocation, FileNames names) {}
@@ -103,6 +112,10 @@ public final class TableSink implements PageSink {
     unclaimed.clear();
   }
 
+  private boolean isWide() {
+    return schema.columns().size() * COLUMN_BYTES > MEMORY_LIMIT / 2;
+  }
+
   private final class OpenFile {
     private final List<@Nullable Object> key;
     private final String uri = names.data(table);
@@ -117,7 +130,8 @@ public final class TableSink implements PageSink {
     void append(Page page) {
       waiting.add(page);
       retainedBytes += page.getRetainedSizeInBytes();
-      if ((writer != null || retainedBytes >= WAITING_BYTES)
+      if (!isWide()
+          && (writer != null || retainedBytes >= WAITING_BYTES)
           && write().writtenBytes() >= FILE_BYTES) {
         finish();
       }
@@ -137,6 +151,20 @@ public final class TableSink implements PageSink {
     }
 
     void finish() {
+      if (!isWide()) {
+        complete();
+        return;
+      }
+      WIDE_WRITER.lock();
+      try {
+        Effort.spend(schema.columns().size() * COLUMN_BYTES);
+        complete();
+      } finally {
+        WIDE_WRITER.unlock();
+      }
+    }
+
+    private void complete() {
       try (ParquetFileWriter file = write()) {
         Footer footer = file.finish();
         PartitionData partition = new PartitionData(table.spec().partitionType());

@@ -1,0 +1,61 @@
+package dev.lanternfish.core;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint for work that is not an operator's state, and so has no reservation: evaluating
+ * expressions, planning, and converting values. Whatever loops over a value or builds one says how
+ * much it is about to do, and is stopped here if its statement has ended or the heap is short.
+ *
+ * <p>It is bound to a thread for one step. On any other thread, {@link #spend} does nothing.
+ */
+public final class Effort implements AutoCloseable {
+  /** About what a boxed number or a short string takes, with the reference to it. */
+  public static final int OBJECT_BYTES = 48;
+
+  private static final ThreadLocal<@Nullable Effort> CURRENT = new ThreadLocal<>();
+
+  /** A step that has done less is not the one that filled the heap, so it never fails for that. */
+  private static final long HEAVY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private static final long BYTES_BETWEEN_LOOKS = 1 << 20;
+
+  private final CompletableFuture<SqlException> stopped;
+  private final @Nullable Effort outer = CURRENT.get();
+  private long untilLook = HEAVY_BYTES;
+
+  private Effort(CompletableFuture<SqlException> stopped) {
+    this.stopped = stopped;
+  }
+
+  /**
+   * Binds a step to this thread until it is closed. It fails with the reason, once there is one.
+   */
+  public static Effort begin(CompletableFuture<SqlException> stopped) {
+    Effort effort = new Effort(stopped);
+    CURRENT.set(effort);
+    return effort;
+  }
+
+  /** Announces that about this many bytes will be read or allocated. */
+  public static void spend(long bytes) {
+    Effort effort = CURRENT.get();
+    if (effort == null) {
+      return;
+    }
+    if (effort.stopped.isDone()) {
+      throw effort.stopped.join();
+    }
+    effort.untilLook -= bytes;
+    if (effort.untilLook < 0) {
+      effort.untilLook = BYTES_BETWEEN_LOOKS;
+      Heap.require(bytes);
+    }
+  }
+
+  @Override
+  public void close() {
+    CURRENT.set(outer);
+  }
+}

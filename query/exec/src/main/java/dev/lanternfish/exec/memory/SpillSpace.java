@@ -1,0 +1,44 @@
+package dev.lanternfish.exec.memory;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Bounds spill by shares of the space that the disk would have free without it. */
+final class SpillSpace {
+  private static final double NODE_SHARE = 0.5;
+  private static final double STATEMENT_SHARE = 0.25;
+
+  private final Map<String, Long> bytesByStatement = new HashMap<>();
+  private long usedBytes;
+
+  synchronized void take(String statement, long bytes, long freeBytes) {
+    long room = freeBytes + usedBytes;
+    check(
+        bytesByStatement.getOrDefault(statement, 0L) + bytes,
+        room * STATEMENT_SHARE,
+        "one statement");
+    check(usedBytes + bytes, room * NODE_SHARE, "all statements together");
+    giveBack(statement, -bytes);
+  }
+
+  synchronized void giveBack(String statement, long bytes) {
+    usedBytes -= bytes;
+    bytesByStatement.compute(
+        statement,
+        (_, held) -> {
+          long left = (held == null ? 0 : held) - bytes;
+          return left == 0 ? null : left;
+        });
+  }
+
+  private static void check(long bytes, double most, String who) {
+    if (bytes > most) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "temporary files would pass %d MB, the share of this node's free disk space that %s may use"
+              .formatted((long) most >> 20, who));
+    }
+  }
+}
