@@ -13,6 +13,7 @@
   <properties>
     <!-- Each test class runs a cluster, so one class runs at a time for every eight cores. -->
     <forkCount>0.125C</forkCount>
+    <jetty.version>12.1.15</jetty.version>
   </properties>
 
   <dependencies>
@@ -50,6 +51,18 @@
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-proxy</artifactId>
+      <version>${jetty.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty.http2</groupId>
+      <artifactId>jetty-http2-server</artifactId>
+      <version>${jetty.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,33 +1,20 @@
 package dev.lanternfish.gateway.openai;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Usage;
-import java.net.URI;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** JSON is written with single quotes here. */
-class ProtocolTest {
-  private static final List<byte[]> ONE = texts("a");
-  private static final List<byte[]> TWO = texts("a", "b");
+class ProtocolTest extends ProviderFixture {
   private final Prompt summarize = prompt(ModelFunction.SUMMARIZE);
   private final Prompt classify = prompt(ModelFunction.CLASSIFY, "z", "y");
   private final Prompt embed = prompt(ModelFunction.EMBED);
@@ -174,52 +161,5 @@ class ProtocolTest {
   void embeddingsNeverFallBackToPosition(String second) {
     assertThat(read(embed, TWO, 200, "{'data':[{'index':0,'embedding':[1]}," + second + "]}"))
         .isInstanceOf(Outcome.Transient.class);
-  }
-
-  private static Outcome answer(Prompt prompt, List<byte[]> texts, String content) {
-    var choice = Map.of("message", Map.of("content", json(content)), "finish_reason", "stop");
-    byte[] body = Json.write(Map.of("choices", List.of(choice)));
-    return prompt.encode(texts, 1000).decoder().decode(new Reply(200, Duration.ZERO, false, body));
-  }
-
-  private static Outcome read(Prompt prompt, List<byte[]> texts, int status, String body) {
-    return prompt
-        .encode(texts, 1000)
-        .decoder()
-        .decode(new Reply(status, Duration.ZERO, false, json(body).getBytes(UTF_8)));
-  }
-
-  private static List<Object> values(Prompt prompt, Outcome outcome) {
-    return ((Outcome.Answered) outcome)
-        .results().stream()
-            .map(
-                result ->
-                    switch (result) {
-                      case Result.Value value -> prompt.question().shape().decode(value.bytes());
-                      case Result.Failure failure -> (Object) failure.reason().name();
-                    })
-            .toList();
-  }
-
-  private static String json(String singleQuoted) {
-    return singleQuoted.replace('\'', '"');
-  }
-
-  private static List<byte[]> texts(String... texts) {
-    return Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList();
-  }
-
-  private static Prompt prompt(ModelFunction function, String... options) {
-    Gateway gateway =
-        new Gateway(
-            "main",
-            URI.create("http://127.0.0.1/v1"),
-            new Quota(0, 0, 0, 0),
-            null,
-            Duration.ofSeconds(1),
-            Gateway.Http.AUTO);
-    Model model =
-        new Model("m", gateway, function.modelKind(), "quill", 0, 0, 0, 0, 1, Duration.ZERO, 0);
-    return new OpenAiProvider().prompt(model, function.question(List.of(List.of(options))));
   }
 }

@@ -1,0 +1,226 @@
+package dev.lanternfish.gateway.openai;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Usage;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The forms of reply that users of real services have reported. */
+class RealRepliesTest extends ProviderFixture {
+  private static final String SCHEMA_REFUSED =
+      "{'error':{'message':'Invalid schema for response_format'}}";
+
+  private final Prompt summarize = prompt(ModelFunction.SUMMARIZE);
+  private final Prompt embed = prompt(ModelFunction.EMBED);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'Late.'                                                            ; 'eos'           ; Late.
+          'Late.'                                                            ; 'end_turn'      ; Late.
+          'Late.'                                                            ; 'stop_sequence' ; Late.
+          'Late.'                                                            ; null            ; Late.
+          '<think>hmm</think>\\n\\nLate.'                                    ; 'stop'          ; Late.
+          ' <thinking>a</thinking><thinking>b</thinking>Late.'               ; 'stop'          ; Late.
+          'hmm\\n</think>\\n\\nLate.'                                        ; 'stop'          ; Late.
+          '[THINK]hmm[/THINK]Late.'                                          ; 'stop'          ; Late.
+          '<|channel|>analysis<|message|>a<|channel|>final<|message|>Late.'  ; 'stop'          ; Late.
+          'It shows <think>x</think>.'                                       ; 'stop'          ; It shows <think>x</think>.
+          [{'type':'thinking','text':'hmm'},{'type':'text','text':'Late.'}]  ; 'stop'          ; Late.
+          ''                                                                 ; 'stop'          ; OFF_SCHEMA
+          ' \\n'                                                             ; 'stop'          ; OFF_SCHEMA
+          '<think>hmm</think>'                                               ; 'stop'          ; OFF_SCHEMA
+          '<think>hmm'                                                       ; 'stop'          ; OFF_SCHEMA
+          'La'                                                               ; 'tool_calls'    ; OFF_SCHEMA
+          'La'                                                               ; 'MAX_TOKENS'    ; CUT_OFF
+          'La'                                                               ; 'repetition'    ; CUT_OFF
+          'La'                                                               ; 'SAFETY'        ; FILTERED
+          'La'                                                               ; 'refusal'       ; REFUSED
+          """)
+  void aTextIsAnAnswerOnlyIfItIsWhole(String content, String finish, String expected) {
+    assertThat(values(summarize, chat(summarize, content, finish, "null")))
+        .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'error'", "'abort'", "'insufficient_system_resource'"})
+  void anAnswerThatTheServerBrokeOffIsBilledAndAskedAgain(String finish) {
+    Outcome outcome = chat(summarize, "'La'", finish, "{'prompt_tokens':9,'completion_tokens':1}");
+
+    assertThat(outcome).isInstanceOf(Outcome.Transient.class);
+    assertThat(outcome.usage().inputTokens()).isEqualTo(9);
+  }
+
+  @Test
+  void proseThatFillsItsCapIsCutOff() {
+    assertThat(values(summarize, chat(summarize, "'La'", "'stop'", "{'completion_tokens':1000}")))
+        .containsExactly("CUT_OFF");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<think>other?</think>{'answer': 'Billing issue '}",
+        "```json\n{'answer': 'Billing issue '}\n```",
+        "Here it is:\n```\n{'answer': 'Billing issue'}\n```",
+        "{'answer': 'billing Issue'}",
+        "Billing issue",
+        "**Billing issue.**\n"
+      })
+  void aLabelIsFoundWhereTheSchemaWasIgnored(String content) {
+    Prompt classify = prompt(ModelFunction.CLASSIFY, "other", "Billing issue ");
+    assertThat(values(classify, answer(classify, ONE, content))).containsExactly("Billing issue ");
+  }
+
+  @Test
+  void aNearMatchOfTwoLabelsIsNeither() {
+    Prompt classify = prompt(ModelFunction.CLASSIFY, "us", "US");
+    assertThat(values(classify, answer(classify, ONE, "US"))).containsExactly("US");
+    assertThat(values(classify, answer(classify, ONE, "Us"))).containsExactly("OFF_SCHEMA");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Yes.,true", "false,false", "{'answer':'no'},false", "not really,OFF_SCHEMA"})
+  void aBooleanMayBeBare(String content, String expected) {
+    Prompt filter = prompt(ModelFunction.FILTER.question(List.of("Late?")));
+    assertThat(values(filter, answer(filter, ONE, content))).hasToString("[" + expected + "]");
+  }
+
+  @Test
+  void aBareNumberInAFieldKeepsItsDigits() {
+    Prompt extract = prompt(ModelFunction.EXTRACT, "sum", "id");
+    assertThat(values(extract, answer(extract, ONE, "{'sum':19.90}")))
+        .containsExactly(json("{'id': null, 'sum': '19.90'}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'prompt_tokens':10,'completion_tokens':5,'total_tokens':215}                          | 10 | 0 | 205 | true
+          {'input_tokens':10,'output_tokens':5}                                                  | 10 | 0 | 5   | true
+          {'prompt_tokens':10,'completion_tokens':5,'prompt_tokens_details':{'cached_tokens':8}} | 10 | 8 | 5   | true
+          {'prompt_tokens':'10','completion_tokens':5.0}                                         | 10 | 0 | 5   | true
+          {}                                                                                     | 13 | 0 | 2   | false
+          {'prompt_tokens':null,'completion_tokens':0}                                           | 13 | 0 | 2   | false
+          {'prompt_tokens':-9,'completion_tokens':1e30}                                          | 13 | 0 | 2   | false
+          """)
+  void noFormOfUsageIsFree(String usage, long input, long cached, long output, boolean reported) {
+    assertThat(chat(summarize, "'Late.'", "'stop'", usage).usage())
+        .isEqualTo(new Usage(input, cached, output, reported));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          200 | {'error':{'code':429}}                                          | Throttled
+          200 | {'choices':[{'error':{'code':429},'message':{'content':'La'}}]} | Throttled
+          200 | {'error':{'code':402}}                                          | has no credit left
+          200 | {'error':'upstream failed'}                                     | Transient
+          400 | [{'error':{'status':'INVALID_ARGUMENT','message':'Expired'}}]   | detail=Expired
+          400 | {'error':{'type':'None','message':'Key sk-abc1 is spent'}}      | (HTTP 400), detail=Key *** is spent
+          400 | {'error':{'message':'System role not supported'}}               | system_message = 'off'
+          500 | {'error':{'message':'input is too large to process'}}           | INPUT_TOO_LONG
+          503 | <html>                                                          | overloaded=true
+          """)
+  void sortsErrorsWhereverTheyCome(int status, String body, String expected) {
+    for (Prompt prompt : List.of(summarize, embed)) {
+      assertThat(read(prompt, ONE, status, body).toString()).contains(expected);
+    }
+  }
+
+  @Test
+  void aModelThatReasonsGetsRoomOnce() {
+    Prompt sentiment = prompt(ModelFunction.SENTIMENT);
+    assertThat(sentiment.fullCap(1, 1)).isEqualTo(20);
+
+    assertThat(chat(sentiment, "''", "'length'", "{'prompt_tokens':9,'completion_tokens':20}"))
+        .isEqualTo(new Outcome.Reworded(new Usage(9, 0, 20, true)));
+
+    assertThat(sentiment.fullCap(1, 1)).isEqualTo(4116);
+    assertThat(values(sentiment, chat(sentiment, "''", "'length'", "null")))
+        .containsExactly("CUT_OFF");
+  }
+
+  @Test
+  void aRefusedSchemaGivesWayToStandInsAndThenToTheInstruction() {
+    Prompt classify = prompt(ModelFunction.CLASSIFY, "27\" monitor", "other");
+    String labels = "/response_format/json_schema/schema/properties/answer/enum/0";
+    Prompt.Decoder alsoRefused = classify.encode(ONE, 9).decoder();
+
+    assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Reworded.class);
+    assertThat(alsoRefused.decode(reply(400, SCHEMA_REFUSED))).isInstanceOf(Outcome.Reworded.class);
+    assertThat(request(classify).at(labels).asText()).isEqualTo("27” monitor");
+    assertThat(values(classify, answer(classify, ONE, "{'answer':'27” monitor'}")))
+        .containsExactly("27\" monitor");
+
+    assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Reworded.class);
+    assertThat(request(classify).has("response_format")).isFalse();
+    assertThat(request(classify).at("/messages/0/content").asText()).contains("{\"answer\":");
+    assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Unexplained.class);
+  }
+
+  @Test
+  void base64IsGivenUpWhereItIsRefused() {
+    String refusal = "{'error':{'message':'ollama does not support parameters: encoding_format'}}";
+    assertThat(read(embed, ONE, 400, refusal)).isInstanceOf(Outcome.Reworded.class);
+    assertThat(request(embed).has("encoding_format")).isFalse();
+    assertThat(read(embed, ONE, 400, refusal)).isInstanceOf(Outcome.Unexplained.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[NaN]", "[null]", "[1e99]", "[0]", "'AADAfw=='", "'AACA\\/w=='"})
+  void aVectorWithoutDirectionFailsItsRowAlone(String vector) {
+    String body = "{'data':[{'embedding':[1]},{'index':1,'embedding':%s}],'model':'v2'}";
+    Outcome outcome = read(embed, TWO, 200, body.formatted(vector));
+
+    assertThat(values(embed, outcome).getLast()).isEqualTo("OFF_SCHEMA");
+    assertThat(values(embed, outcome).getFirst()).isNotEqualTo("OFF_SCHEMA");
+    assertThat(((Outcome.Answered) outcome).servedBy()).isEqualTo("v2");
+  }
+
+  @Test
+  void noDamageToAReplyEscapesAsAnException() {
+    String body =
+        "{'data':[{'index':0,'embedding':'AACAPw=='},{'index':1,'embedding':[1.5]}],'usage':"
+            + "{'total_tokens':3},'choices':[{'message':{'content':'{\\'id\\':1e9}'}}],'model':'m'}";
+    String alphabet = "{}[]':,\\-e9 ";
+    Random random = new Random(1);
+    Prompt extract = prompt(ModelFunction.EXTRACT, "id");
+    for (int i = 0; i < 20_000; i++) {
+      StringBuilder damaged = new StringBuilder(body);
+      int at = random.nextInt(body.length());
+      damaged.replace(at, at + random.nextInt(20), "" + alphabet.charAt(random.nextInt(12)));
+      assertThat(read(embed, TWO, 200, damaged.toString())).isNotNull();
+      assertThat(read(extract, ONE, 200, damaged.toString())).isNotNull();
+    }
+  }
+
+  private static Outcome chat(Prompt prompt, String content, String finish, String usage) {
+    String body = "{'choices':[{'message':{'content':%s},'finish_reason':%s}],'usage':%s}";
+    return read(prompt, ONE, 200, body.formatted(content, finish, usage));
+  }
+
+  private static JsonNode request(Prompt prompt) {
+    return Json.read(prompt.encode(List.of("a".getBytes(UTF_8)), 9).post().body(), JsonNode.class);
+  }
+}
