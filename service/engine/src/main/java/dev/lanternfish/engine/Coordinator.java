@@ -17,6 +17,7 @@ import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.pgwire.Backend;
@@ -221,6 +222,7 @@ public final class Coordinator implements Backend, AutoCloseable {
       services.catalog().commit(forget::changeOf);
       services.usage().expire();
       jobs.deleteUnusedFiles();
+      new ProxyStore(services.storage().store()).collect(services.catalog());
     }
     // On every coordinator, since it also renews the pin on what its own statements read.
     services.tables().collectGarbage();

@@ -112,6 +112,7 @@ final class Task {
             site.assignment().slack(),
             this::demandOn,
             site.ties() instanceof RootTies ties ? ties.history().firstInputs() : Map.of(),
+            site.node().proxies(),
             counters);
     PlanNode root = spec.fragment().root();
     FragmentPlanner planner =

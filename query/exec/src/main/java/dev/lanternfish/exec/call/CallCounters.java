@@ -8,12 +8,22 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What a task's call operators have done so far. Any thread may read it. */
 public final class CallCounters {
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
+  private final AtomicLong answers = new AtomicLong();
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
 
   /** The answers that became NULL, by reason. */
   public synchronized Map<Answer.Reason, Long> failedRows() {
     return Map.copyOf(failedRows);
+  }
+
+  /** How many answers its rows have had, failures included. */
+  public long answers() {
+    return answers.get();
+  }
+
+  void answered(int count) {
+    answers.addAndGet(count);
   }
 
   /** The share of the rows received that no longer wait. */

@@ -4,7 +4,6 @@ import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.proxy.ProxyCache;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -24,22 +23,4 @@ public record CallEnvironment(
     Function<ModelCall, Demand> demand,
     Map<ModelCall, FirstInput> firstInputs,
     ProxyCache proxies,
-    CallCounters counters) {
-  /** For a task whose plan has no proxy. */
-  public CallEnvironment(
-      Supplier<ModelCaller> callers,
-      int tasks,
-      long slack,
-      Function<ModelCall, Demand> demand,
-      Map<ModelCall, FirstInput> firstInputs,
-      CallCounters counters) {
-    this(
-        callers,
-        tasks,
-        slack,
-        demand,
-        firstInputs,
-        new ProxyCache(_ -> Optional.empty()),
-        counters);
-  }
-}
+    CallCounters counters) {}

@@ -252,9 +252,9 @@ final class CallOperator implements Operator {
 
   /** Returns whether the row made any call. */
   private boolean applyErrorPolicy(WaitingRow row) {
-    boolean called = false;
+    int answers = 0;
     for (int i = 0; i < row.answers.length; i++) {
-      called |= row.answers[i] != null;
+      answers += row.answers[i] == null ? 0 : 1;
       if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
         continue;
       }
@@ -273,7 +273,8 @@ final class CallOperator implements Operator {
         throw row.failure;
       }
     }
-    return called;
+    counters.answered(answers);
+    return answers > 0;
   }
 
   private void judge(Route.Stop stop, List<WaitingRow> answered) {

@@ -37,7 +37,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -142,7 +141,7 @@ class CallOperatorTest {
                 SLACK,
                 _ -> demand,
                 Map.of(),
-                new ProxyCache(_ -> Optional.empty()),
+                new ProxyCache(_ -> new byte[0]),
                 counters)));
   }
 

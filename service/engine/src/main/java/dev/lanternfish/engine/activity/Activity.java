@@ -44,8 +44,12 @@ public final class Activity {
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
 
-  /** One plan that the statement has run. Its execution is let go once its figures are final. */
-  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats) {}
+  /**
+   * One plan that the statement has run. Its execution is let go once its figures are final.
+   *
+   * @param aside whether it only serves another, as a sample does, so that just its calls count
+   */
+  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats, boolean aside) {}
 
   private final String id;
   private final String user;
@@ -56,6 +60,7 @@ public final class Activity {
   private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Need> needs = ConcurrentHashMap.newKeySet();
+  private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile long rows;
@@ -160,9 +165,13 @@ public final class Activity {
     }
   }
 
-  /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution) {
-    runs.add(new Run(plan, execution::stats));
+    attach(plan, execution, false);
+  }
+
+  /** Follows an execution until {@link #detach}. */
+  public void attach(PlannedQuery plan, Execution execution, boolean aside) {
+    runs.add(new Run(plan, execution::stats, aside));
     running = execution;
     waitingFor = null;
     if (cancelled.isDone()) {
@@ -177,7 +186,7 @@ public final class Activity {
       running = null;
       execution.close();
       ExecutionStats last = execution.stats();
-      runs.set(runs.size() - 1, new Run(runs.getLast().plan(), () -> last));
+      runs.set(runs.size() - 1, new Run(runs.getLast().plan(), () -> last, runs.getLast().aside()));
     }
   }
 
@@ -241,12 +250,15 @@ public final class Activity {
     Map<Answer.Reason, Long> failedRows = Map.of();
     for (Run run : runs) {
       ExecutionStats stats = run.stats().get();
+      calls = calls.plus(stats.calls());
+      waiting = stats.waitingFor().orElse(waiting);
+      if (run.aside()) {
+        continue;
+      }
       fraction = Math.min(stats.progress(), ALMOST_DONE);
       rowsDone = stats.rowsDone();
       failedRows = run.plan().plan().callSites().isEmpty() ? failedRows : stats.failedRows();
       estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
-      calls = calls.plus(stats.calls());
-      waiting = stats.waitingFor().orElse(waiting);
     }
     return new Progress(fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting);
   }
@@ -270,14 +282,20 @@ public final class Activity {
 
   /** The lines of the plans that have run, with their real figures so far. */
   public List<String> analyzedPlan() {
-    return runs.stream()
-        .flatMap(
-            run ->
-                run
-                    .plan()
-                    .explainAnalyze(run.stats().get().rowsByNode(), run.stats().get().callsBySite())
-                    .stream())
-        .toList();
+    List<String> lines = new ArrayList<>();
+    for (Run run : runs) {
+      if (!run.aside()) {
+        ExecutionStats stats = run.stats().get();
+        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), stats.callsBySite()));
+      }
+    }
+    lines.addAll(remarks);
+    return lines;
+  }
+
+  /** Adds a line to the analyzed plan. */
+  public void remark(String remark) {
+    remarks.add(remark);
   }
 
   QueryInfo info(String coordinator, boolean withPlan) {

@@ -13,6 +13,7 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.pgwire.Notice;
@@ -244,6 +245,8 @@ public final class ModelCommands {
   private void eraseAfterCommit(ModelEntry entry) {
     Model retired = entry.resolve(scope.catalog());
     scope.transaction().afterCommit(_ -> scope.services().calls().erase(retired));
+    ProxyStore proxies = new ProxyStore(scope.services().storage().store());
+    scope.transaction().afterCommit(_ -> proxies.collect(scope.services().catalog()));
   }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */

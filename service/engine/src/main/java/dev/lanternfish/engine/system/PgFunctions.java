@@ -76,13 +76,13 @@ final class PgFunctions {
                             function.sqlName(), function.parameterTypes(), function.resultType())),
         Stream.of(
             scalar("ai_similarity", twoTexts, SqlType.DOUBLE),
-            new Declaration(
-                "ai_error",
-                FunctionKind.SCALAR,
-                List.of(Declaration.ANY),
-                false,
-                SqlType.TEXT.oid(),
-                false)));
+            aboutACall("ai_error"),
+            aboutACall("ai_source")));
+  }
+
+  private static Declaration aboutACall(String name) {
+    return new Declaration(
+        name, FunctionKind.SCALAR, List.of(Declaration.ANY), false, SqlType.TEXT.oid(), false);
   }
 
   private static BuiltInTable<Listed> procedures() {

@@ -1,0 +1,151 @@
+package dev.lanternfish.engine.proxy;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.AnswerIdentity;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.planner.ProxySite;
+import dev.lanternfish.proxy.Proxy;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * Proxies in the store, as {@code proxies/MODEL/QUESTION/ROWS-ID}. Weights reveal words, so
+ * QUESTION stands for the user and the tables too. ROWS stands for the snapshot, filters and
+ * agreement that the thresholds hold for. An empty object beside a proxy says that it has passed
+ * its audit.
+ */
+public final class ProxyStore {
+  private static final String ROOT = "proxies/";
+  private static final String AUDITED = ".audited";
+
+  /** A statement that began just before its proxy expired may still need it. */
+  private static final Duration GRACE = Duration.ofDays(1);
+
+  private final ObjectStore store;
+
+  /**
+   * @param calibrated whether it is for the very rows that were asked for
+   */
+  record Stored(String key, Proxy proxy, boolean calibrated, boolean audited) {}
+
+  public ProxyStore(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** The first proxy for these rows, or else the newest for the same question. */
+  Optional<Stored> find(ProxySite.Eligible site, String user) {
+    List<ObjectStore.Listed> all = store.list(folder(site, user));
+    Instant oldest = Instant.now().minus(site.site().model().cacheTtl());
+    List<ObjectStore.Listed> proxies =
+        all.stream()
+            .filter(each -> !each.key().endsWith(AUDITED) && each.modified().isAfter(oldest))
+            .sorted(comparing(ObjectStore.Listed::modified))
+            .toList();
+    String own = prefix(site, user);
+    return proxies.stream()
+        .filter(each -> each.key().startsWith(own))
+        .findFirst()
+        .or(() -> proxies.reversed().stream().findFirst())
+        .map(ObjectStore.Listed::key)
+        .flatMap(
+            key -> {
+              boolean audited = all.stream().anyMatch(each -> each.key().equals(key + AUDITED));
+              return read(key).map(proxy -> new Stored(key, proxy, key.startsWith(own), audited));
+            });
+  }
+
+  /** A damaged proxy is dropped, since it can be learned again. */
+  private Optional<Proxy> read(String key) {
+    try {
+      return store.get(key).map(bytes -> Proxy.decode(bytes, key));
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      store.delete(key);
+      return Optional.empty();
+    }
+  }
+
+  /** Each proxy gets a key of its own, since the workers keep copies by key. */
+  Stored add(ProxySite.Eligible site, String user, Proxy proxy) {
+    String key = prefix(site, user) + UUID.randomUUID();
+    store.put(key, proxy.encode());
+    return new Stored(key, proxy, true, false);
+  }
+
+  void markAudited(String key) {
+    store.put(key + AUDITED, new byte[0]);
+  }
+
+  /** Forgets every proxy for the question. */
+  void refute(ProxySite.Eligible site, String user) {
+    store.list(folder(site, user)).forEach(each -> store.delete(each.key()));
+  }
+
+  /** Deletes the proxies that have expired, or whose model was dropped or cleared. */
+  public void collect(Catalog catalog) {
+    // Listed first, so that the catalog is no older than any of them.
+    List<ObjectStore.Listed> all = store.list(ROOT);
+    Draft now = new Draft(catalog.snapshot());
+    Map<String, Duration> lives =
+        now.list(Keyspace.MODELS).stream()
+            .map(entry -> entry.resolve(now))
+            .collect(Collectors.toMap(ProxyStore::name, Model::cacheTtl));
+    for (ObjectStore.Listed each : all) {
+      String[] path = each.key().split("/", -1);
+      Duration life = lives.get(path[1]);
+      boolean ours = path.length == 4 && path[1].matches("[0-9a-f]{32}");
+      if (ours
+          && (life == null || each.modified().plus(life).plus(GRACE).isBefore(Instant.now()))) {
+        store.delete(each.key());
+      }
+    }
+  }
+
+  private static String name(Model model) {
+    return hash(model.name(), model.cacheGeneration());
+  }
+
+  private static String folder(ProxySite.Eligible eligible, String user) {
+    CallSite site = eligible.site();
+    byte[] question = AnswerIdentity.of(site.model(), eligible.question());
+    return ROOT
+        + name(site.model())
+        + "/"
+        + hash(Proxy.VERSION, user, eligible.tables(), question)
+        + "/";
+  }
+
+  private static String prefix(ProxySite.Eligible site, String user) {
+    List<?> rows =
+        site.sample().apply(1).plan().fragments().stream()
+            .map(Fragment::root)
+            .map(Json::write)
+            .toList();
+    return folder(site, user)
+        + hash(rows, Json.write(requireNonNull(site.site().agreement())))
+        + "-";
+  }
+
+  private static String hash(Object... parts) {
+    return Hashing.sha256().hashBytes(Json.write(parts)).toString().substring(0, 32);
+  }
+}

@@ -1,0 +1,212 @@
+package dev.lanternfish.engine.proxy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.FormatMethod;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.ProxySite;
+import dev.lanternfish.proxy.Learner;
+import dev.lanternfish.proxy.SampleSize;
+import io.airlift.slice.Slice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds or learns a plan's proxies before it runs, and audits them once it has. */
+public final class StatementProxies {
+  /** A sample takes a large share of the heap, so a coordinator holds one at a time. */
+  private static final Semaphore SAMPLING = new Semaphore(1, true);
+
+  /** The model's answers on a fresh sample show that a proxy broke its promise. */
+  public static final class Refuted extends SqlException {
+    Refuted(String message) {
+      super(SqlState.EXTERNAL_ROUTINE_EXCEPTION, message);
+    }
+  }
+
+  /**
+   * @param auditTexts null if the proxy is an earlier run's, which never got to its audit
+   */
+  private record Unaudited(
+      ProxySite.Eligible site, ProxyStore.Stored stored, @Nullable List<Slice> auditTexts) {}
+
+  private final ProxyStore store;
+  private final Passes passes;
+  private final String user;
+  private final Runnable cancelCheck;
+  private final Consumer<String> remarks;
+  private final List<Unaudited> unaudited = new ArrayList<>();
+
+  public StatementProxies(
+      ProxyStore store,
+      Passes passes,
+      String user,
+      Runnable cancelCheck,
+      Consumer<String> remarks) {
+    this.store = store;
+    this.passes = passes;
+    this.user = user;
+    this.cancelCheck = cancelCheck;
+    this.remarks = remarks;
+  }
+
+  /** The plan, with a proxy for each call that can have one. */
+  public PlannedQuery prepare(PlannedQuery plan) {
+    Map<Integer, String> keys = new HashMap<>();
+    for (ProxySite site : plan.proxySites()) {
+      if (obstacle(site) instanceof String reason) {
+        asksAll(site, reason);
+      } else if (obtain((ProxySite.Eligible) site).orElse(null)
+          instanceof ProxyStore.Stored found) {
+        keys.put(site.site().id(), found.key());
+        remark(site, "its proxy leaves about %.0f%% of the rows to the model", percent(found));
+      }
+    }
+    return plan.withProxies(keys);
+  }
+
+  /** What EXPLAIN says of them. It makes no call. */
+  public void explain(PlannedQuery plan) {
+    for (ProxySite site : plan.proxySites()) {
+      if (obstacle(site) instanceof String reason) {
+        asksAll(site, reason);
+      } else if (store.find((ProxySite.Eligible) site, user).orElse(null)
+          instanceof ProxyStore.Stored found) {
+        remark(site, "its stored proxy left %.0f%% of the rows to the model", percent(found));
+      } else {
+        long rows = Sample.count((ProxySite.Eligible) site, passes);
+        SampleSize size = SampleSize.of(rows, 0, Long.MAX_VALUE, false);
+        if (rows < SampleSize.FEWEST_ROWS) {
+          tooFew(site);
+        } else {
+          remark(site, "a proxy will be learned from up to %,d of these calls", size.drawn());
+        }
+      }
+    }
+  }
+
+  /** Call it after the plan has run, and before its rows count. */
+  public void audit() {
+    for (Unaudited each : unaudited) {
+      ProxySite.Eligible site = each.site;
+      List<Slice> texts =
+          each.auditTexts != null
+              ? each.auditTexts
+              : inTurn(() -> Sample.draw(site, Sample.count(site, passes), passes).forAudit());
+      Learner.Audit audit = learner(site).audit(each.stored.proxy(), texts);
+      String result =
+          String.format(
+              Locale.ROOT,
+              "differed from the model on %,d of %,d audited rows",
+              audit.errors(),
+              audit.rows());
+      if (audit.refuted()) {
+        store.refute(site, user);
+        throw new Refuted(
+            name(site) + ": its proxy " + result + ", which breaks its promise, and was dropped");
+      }
+      store.markAudited(each.stored.key());
+      remark(site, "its proxy %s", result);
+    }
+    unaudited.clear();
+  }
+
+  private @Nullable String obstacle(ProxySite site) {
+    return switch (site) {
+      case ProxySite.Ineligible ineligible -> ineligible.reason();
+      case ProxySite.Eligible eligible -> {
+        int labels = teacher(eligible).labels().size();
+        yield labels < 2 || labels > Learner.MOST_LABELS
+            ? "a proxy takes 2 to " + Learner.MOST_LABELS + " labels"
+            : null;
+      }
+    };
+  }
+
+  private Optional<ProxyStore.Stored> obtain(ProxySite.Eligible site) {
+    ProxyStore.Stored found = store.find(site, user).orElse(null);
+    if (found != null && found.calibrated()) {
+      if (!found.audited()) {
+        unaudited.add(new Unaudited(site, found, null));
+      }
+      return Optional.of(found);
+    }
+    long rows = Sample.count(site, passes);
+    if (rows < SampleSize.FEWEST_ROWS) {
+      tooFew(site);
+      return Optional.empty();
+    }
+    return inTurn(() -> learn(site, Sample.draw(site, rows, passes), found));
+  }
+
+  private Optional<ProxyStore.Stored> learn(
+      ProxySite.Eligible site, Sample sample, ProxyStore.@Nullable Stored earlier) {
+    if (sample.rows() < SampleSize.FEWEST_ROWS / 2) {
+      tooFew(site);
+      return Optional.empty();
+    }
+    Optional<ProxyStore.Stored> stored =
+        learner(site)
+            .learn(sample.texts(), sample.size(), earlier == null ? null : earlier.proxy())
+            .map(proxy -> store.add(site, user, proxy));
+    stored.ifPresentOrElse(
+        proxy -> unaudited.add(new Unaudited(site, proxy, sample.forAudit())),
+        () -> asksAll(site, "its answers cannot be learned from the words of the texts"));
+    return stored;
+  }
+
+  private <T> T inTurn(Supplier<T> sampling) {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(SAMPLING, Duration.ofMillis(200))) {
+      cancelCheck.run();
+    }
+    try {
+      return sampling.get();
+    } finally {
+      SAMPLING.release();
+    }
+  }
+
+  private ModelTeacher teacher(ProxySite.Eligible site) {
+    return new ModelTeacher(site, passes, cancelCheck);
+  }
+
+  private Learner learner(ProxySite.Eligible site) {
+    ModelTeacher teacher = teacher(site);
+    return new Learner(teacher, teacher.labels().size(), requireNonNull(site.site().agreement()));
+  }
+
+  private static double percent(ProxyStore.Stored stored) {
+    return 100 * stored.proxy().unsureShare();
+  }
+
+  private void tooFew(ProxySite site) {
+    asksAll(
+        site, String.format(Locale.ROOT, "fewer than %,d rows reach it", SampleSize.FEWEST_ROWS));
+  }
+
+  private void asksAll(ProxySite site, String reason) {
+    remark(site, "the model is asked about every row, since %s", reason);
+  }
+
+  @FormatMethod
+  private void remark(ProxySite site, String format, Object... values) {
+    remarks.accept(name(site) + ": " + String.format(Locale.ROOT, format, values));
+  }
+
+  private static String name(ProxySite proxied) {
+    CallSite site = proxied.site();
+    return site.function().sqlName() + " #" + site.id();
+  }
+}
