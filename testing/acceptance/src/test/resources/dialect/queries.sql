@@ -165,3 +165,8 @@ SELECT team FROM agents WHERE team IS NOT DISTINCT FROM 'e'
 SELECT to_json(a), a::text FROM tickets t FULL JOIN agents a USING (agent) WHERE t IS NULL OR t.id > 1
 SELECT ARRAY[team, 'x'], coalesce(team, 'x') FROM agents
 SELECT count(*) FROM tickets *
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n LIMIT 5
+WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 300) SELECT count(*) FROM n
+WITH chance AS (SELECT random()) SELECT a.random = b.random FROM chance a, chance b
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100002) SELECT * FROM n WHERE i = 2
+WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, (SELECT 1) one WHERE i < 300) SELECT * FROM n WHERE i = 200

@@ -1,7 +1,4 @@
 -- PostgreSQL runs each of these. Lanternfish must refuse it with 0A000.
-WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n LIMIT 5
-WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n WHERE i < 300) SELECT count(*) FROM n
-WITH chance AS (SELECT random()) SELECT 1 FROM chance a, chance b
 WITH gone AS (DELETE FROM nothing RETURNING n) TABLE gone
 SELECT (1, 2)
 SELECT a FROM agents a
@@ -14,7 +11,6 @@ SELECT B'01'
 SELECT '10.0.0.1'::inet
 SELECT 1 FROM tickets FOR UPDATE
 SELECT 1 FROM tickets ORDER BY id USING <
-DELETE FROM nothing WHERE random() < 0.5
 DELETE FROM nothing RETURNING n
 INSERT INTO nothing SELECT 1 WHERE false ON CONFLICT DO NOTHING
 CREATE INDEX ON nothing (n)
@@ -29,8 +25,6 @@ SET work_mem = '64MB'
 SET enable_seqscan = on
 ALTER ROLE reference RESET ALL
 SELECT current_time
-WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100002) SELECT * FROM n WHERE i = 2
-WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, (SELECT 1) one WHERE i < 300) SELECT * FROM n WHERE i = 200
 SELECT 1 FROM tickets TABLESAMPLE SYSTEM (1) REPEATABLE (1)
 SELECT regexp_match('123', '(\d+)+')
 SELECT repeat('a', 5000) ~ '(?=a)a*a*a*b'
@@ -54,7 +48,6 @@ SELECT * FROM current_date
 SELECT to_regproc('now')
 SELECT extract(year FROM 'infinity'::date)
 SELECT 5::bit(8)::int
-UPDATE nothing SET (n) = (SELECT random())
 SELECT jsonb_path_query('-1', '$.abs()')
 SELECT 'a'::text @@ 'a'
 SELECT int4range(1, 3)

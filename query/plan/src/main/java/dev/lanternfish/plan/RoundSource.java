@@ -6,8 +6,7 @@ import java.util.List;
 /**
  * A leaf in a part of the nearest {@link Recursion}: the rows of some of its inputs.
  *
- * @param sources positions among the recursion's inputs, where the start's stands for the last
- *     round
+ * @param sources each is {@link #LAST_ROUND}, n for the nth invariant, or -n for the nth part
  */
 public record RoundSource(List<Integer> sources, List<SqlType> types) implements PlanNode {
   public static final int LAST_ROUND = 0;

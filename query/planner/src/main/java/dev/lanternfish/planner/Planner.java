@@ -1,5 +1,11 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.rewrite.PruneUnused;
+
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.rewrite.ExpandWith;
+import dev.lanternfish.planner.rewrite.NarrowShared;
+
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -34,7 +40,6 @@ import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
 import dev.lanternfish.planner.rewrite.LowerValues;
 import dev.lanternfish.planner.rewrite.OrderJoins;
-import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
@@ -76,26 +81,20 @@ public final class Planner {
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     boolean readInPart = rowLimit != Long.MAX_VALUE && target == null;
-    Query plain = InlineAliases.apply(query);
     List<Assignment> computed = new ArrayList<>();
-    List<Variable> outputs = new ArrayList<>();
-    for (Term output : plain.outputs()) {
-      if (output instanceof Variable variable) {
-        outputs.add(variable);
-      } else {
-        computed.add(
-            Assignment.of(
-                target == null
-                    ? "column" + (outputs.size() + 1)
-                    : target.columns().get(outputs.size()).name(),
-                output));
-        outputs.add(computed.getLast().variable());
-      }
+    for (Term output : query.outputs()) {
+      int column = computed.size();
+      String name = target == null ? "column" + (column + 1) : target.columns().get(column).name();
+      computed.add(Assignment.of(name, output));
     }
+    Query plain =
+        InlineAliases.apply(
+            new Query(
+                ExpandWith.apply(Rels.compute(query.rel(), computed)),
+                computed.stream().<Term>map(Assignment::variable).toList()));
+    List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
     Estimator estimator = new Estimator(environment);
-    Rel rel =
-        rewrite(
-            Rels.compute(plain.rel(), computed), rules(context, estimator, outputs, readInPart));
+Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
     return finish(rel, outputs, target, readInPart, context, estimator);
   }
 
@@ -114,6 +113,7 @@ public final class Planner {
               Rel pruned = PruneUnused.apply(PushDownFilters.apply(part), List.of(column));
               return finish(pruned, List.of(column), null, false, context, estimator);
             });
+
     Annotations annotations = new Annotations();
     List<Fragment> fragments =
         new PhysicalPlanner(
@@ -152,41 +152,46 @@ public final class Planner {
 
   private static List<UnaryOperator<Rel>> rules(
       StatementContext context, Estimator estimator, List<Variable> outputs, boolean readInPart) {
-    UnaryOperator<Rel> prune = rel -> PruneUnused.apply(rel, outputs);
+    UnaryOperator<Rel> prune = rel -> NarrowShared.columns(rel, outputs);
     return List.of(
         // Leave fewer kinds of node for the other rules to know.
-        new FoldConstants(context)::apply,
-        LowerValues::apply,
-        LowerSetOperations::apply,
-        LowerAggregates::apply,
-        CountsToExists::apply,
-        PushDownLimits::apply,
+        everywhere(new FoldConstants(context)::apply),
+        everywhere(LowerValues::apply),
+        everywhere(LowerSetOperations::apply),
+        everywhere(LowerAggregates::apply),
+        everywhere(CountsToExists::apply),
+        everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
-        SubqueriesToJoins::apply,
+        everywhere(SubqueriesToJoins::apply),
         prune,
-        PushDownFilters::apply,
-        new AggregateByRow(estimator)::apply,
-        new Decorrelate(estimator)::apply,
-        InlineAliases::apply,
-        PushDownFilters::apply,
-        prune,
-        SplitDistinctAggregates::apply,
-        UnmatchedToAnti::apply,
-        RaiseCostlyExists::apply,
-        rel -> OrderJoins.apply(rel, estimator),
-        rel -> SkipDroppedGroups.apply(rel, estimator),
-        SkipUnjoinedGroups::apply,
+        everywhere(PushDownFilters::apply),
+        everywhere(new AggregateByRow(estimator)::apply),
+        everywhere(new Decorrelate(estimator)::apply),
+        everywhere(InlineAliases::apply),
+        everywhere(PushDownFilters::apply),
+        rel -> NarrowShared.rowsAndColumns(rel, outputs),
+        everywhere(SplitDistinctAggregates::apply),
+        everywhere(UnmatchedToAnti::apply),
+        everywhere(RaiseCostlyExists::apply),
+        everywhere(rel -> OrderJoins.apply(rel, estimator)),
+        everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
+        everywhere(SkipUnjoinedGroups::apply),
         // The calls take their places last, so no other rule can move work above them.
-        rel -> DeferCalls.apply(rel, readInPart, estimator),
-        PushDownFilters::apply,
+        rel -> DeferCalls.apply(
+            SharedQueries.rewrite(rel, shared -> DeferCalls.apply(shared, false, estimator)), readInPart, estimator),
+        everywhere(PushDownFilters::apply),
         prune,
-        LiftCalls::apply,
-        rel -> PaceCalls.apply(rel, estimator));
+        everywhere(new LiftCalls()::apply),
+        everywhere(rel -> PaceCalls.apply(rel, estimator)));
+  }
+
+  private static UnaryOperator<Rel> everywhere(UnaryOperator<Rel> rule) {
+    return rel -> rule.apply(SharedQueries.rewrite(rel, rule));
   }
 
   private static Set<Integer> limitedSites(Rel rel, boolean readInPart) {
     Set<Integer> sites = new HashSet<>();
-    for (Rel node : Rels.nodes(rel)) {
+    for (Rel node : SharedQueries.nodes(rel)) {
       if (node instanceof Rel.Calls calls && (readInPart || Rels.isLimited(calls))) {
         calls.steps().forEach(step -> step.calls().forEach(call -> sites.add(call.site().id())));
       }

@@ -1,11 +1,11 @@
 package dev.lanternfish.planner;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 import static dev.lanternfish.planner.Quillfield.explain;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -93,13 +93,33 @@ class PlanShapeTest {
   }
 
   @Test
-  void aSubqueryThatWouldNeedAVolatileValueTwiceIsRefused() {
-    assertThatThrownBy(
-            () ->
-                explain(
-                    "SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
-        .isInstanceOfSatisfying(
-            SqlException.class,
-            e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+  void outerRowsThatMayDifferAreComputedOnce() {
+    assertThat(explain("SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
+        .containsOnlyOnce("random()")
+        .contains("shared rows 1 again");
+  }
+
+  @Test
+  void aPlainWithQueryIsNotHeld() {
+    assertThat(explain("WITH t AS (TABLE tickets) SELECT 1 FROM t a JOIN t b ON a.id = b.customer WHERE b.team = 3"))
+        .doesNotContain("shared");
+  }
+
+  @Test
+  void sharedRowsAreOnlyThoseThatSomeReaderWants() {
+    assertThat(
+            explain(
+                "WITH r AS (SELECT team, max(body), count(*) AS n FROM tickets GROUP BY team) SELECT n FROM r WHERE team = 1 UNION ALL SELECT n FROM r WHERE team = 2"))
+        .containsOnlyOnce("Scan tickets (team)")
+        .containsSubsequence("shared rows 1", "Aggregate", "Filter team = 1 OR team = 2", "Scan");
+  }
+
+  @Test
+  void aChainOfWithQueriesThatDoublesIsPlannedInLinearSize() {
+    String doubling =
+        IntStream.range(1, 40)
+            .mapToObj(i -> ", t%d AS (SELECT a.id FROM t%d a JOIN t%d b USING (id))".formatted(i, i - 1, i - 1))
+            .collect(Collectors.joining("", "WITH t0 AS (SELECT id FROM tickets)", " TABLE t39"));
+    assertThat(explain(doubling).lines()).hasSizeLessThan(5000);
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.sql;
 
+import dev.lanternfish.plan.ScanSource;
+
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -22,14 +24,25 @@ public sealed interface BoundStatement {
   record Append(Relation.Table table, Query query) implements BoundStatement {}
 
   /**
-   * UPDATE, DELETE or MERGE, as two queries on one snapshot. The commit removes the files that the
-   * first names, and adds the rows of the second.
+   * UPDATE, DELETE or MERGE. One run of {@code changes} decides everything, and makes every model
+   * call. Its rows are stored, and the table's files are written anew from them.
    *
-   * @param changes yields (file text, rows bigint): each data file that has rows to change, and how
-   *     many. The rows that MERGE inserts are counted under a NULL file. The sum is the statement's
-   *     row count; with no rows there is nothing to do.
-   * @param contents from those files, the rows that replace them, shaped as for {@link Append}
+   * @param changes a row for each that is updated, deleted or inserted
+   * @param columns those of {@code changes}
+   * @param stored takes where those rows were stored
    */
-  record Rewrite(Relation.Table table, Query changes, Function<List<String>, Query> contents)
+  record Rewrite(Relation.Table table, Query changes, List<Column> columns, Function<ScanSource, StoredChanges> stored)
       implements BoundStatement {}
+
+  /** The queries that turn stored changes into files. They call no model. */
+  interface StoredChanges {
+    /**
+     * Yields (file text, rows bigint): each data file that has rows to change, and how many. The
+     * rows that MERGE inserts are counted under a NULL file.
+     */
+    Query countByFile();
+
+    /** The rows that replace those files, in parts to write one by one, shaped as for {@link Append}. */
+    List<Query> contents(List<String> files, long changed, long inserted);
+  }
 }

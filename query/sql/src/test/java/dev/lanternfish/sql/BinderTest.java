@@ -87,8 +87,7 @@ class BinderTest {
           INSERT INTO notes VALUES (true) | 42804 | column "id" is of type integer
           INSERT INTO open_tickets VALUES (1) | 0A000 | changing view
           WITH RECURSIVE r AS (TABLE r UNION SELECT 1) TABLE r | 0A000 | inside itself
-          WITH s AS (SELECT ai_complete('a', model => 'warm')) SELECT 1 FROM s, s AS t | 0A000 | twice
-          DELETE FROM notes WHERE ai_filter(note, 'q', model => 'warm') | 0A000 | choosing the rows
+          WITH RECURSIVE r AS (SELECT 1 UNION SELECT 1 FROM r, r s) TABLE r | 42P19 | more than once
           SELECT * FROM loop | 54001 | nested at most
           """)
   void failsWithPostgresCodes(String sql, String state, String message) {
@@ -97,11 +96,7 @@ class BinderTest {
 
   @Test
   void refusesStatementsThatGrowExponentially() {
-    String doubling =
-        IntStream.range(1, 40)
-            .mapToObj(i -> ", t%d AS (SELECT 1 FROM t%d a, t%d b)".formatted(i, i - 1, i - 1))
-            .collect(Collectors.joining("", "WITH t0 AS (SELECT 1)", " TABLE t39"));
-    assertFails(doubling, "54000", "tables and subqueries");
+    
     assertFails(
         "SELECT " + "(".repeat(60) + "true" + " BETWEEN false AND true)".repeat(60),
         "54000",
@@ -128,12 +123,7 @@ class BinderTest {
     assertThat(outputs.get(2)).isEqualTo(new Term.ModelError(outputs.get(0)));
   }
 
-  @Test
-  void aLimitThatIsReadTwiceGetsAnOrder() {
-    String with = "WITH some_notes AS (SELECT id FROM notes LIMIT 3) SELECT 1 FROM some_notes";
-    assertThat(rows(with).query().toString()).doesNotContain("Sort");
-    assertThat(rows(with + ", some_notes AS again").query().toString().split("Sort")).hasSize(3);
-  }
+  
 
   @Test
   void reportsTheColumnsThatTheQueryItselfUses() {

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
+import com.google.common.collect.Iterables;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -141,7 +143,7 @@ final class TaskEdges implements OperatorPlanner {
   }
 
   private Pipeline receive(RemoteSource source, TaskPlanner planner) {
-    TaskSpec.Input input = spec.inputs().get(spec.fragment().remoteSources().indexOf(source));
+    TaskSpec.Input input = spec.inputs().get(Iterables.indexOf(spec.fragment().remoteSources(), each -> each == source));
     int drivers = input.gathered() || !source.mergeKeys().isEmpty() ? 1 : planner.drivers();
     Supplier<List<RemoteOutlet>> opened =
         Suppliers.memoize(() -> openOutlets(input, drivers, planner.task()));

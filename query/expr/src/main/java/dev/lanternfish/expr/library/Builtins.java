@@ -30,7 +30,6 @@ public final class Builtins {
     ArrayFunctions.declare(LIBRARY);
     Series.declare(LIBRARY);
     Ranges.declare(LIBRARY);
-    Iteration.declare(LIBRARY);
     ModelHelpers.declare(LIBRARY);
     SystemFunctions.declare(LIBRARY);
     Aggregates.declare(LIBRARY);

@@ -1,5 +1,7 @@
 package dev.lanternfish.operators.recursion;
 
+import java.util.function.IntFunction;
+
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
@@ -96,7 +98,8 @@ public final class RecursionOperators implements OperatorPlanner {
       TaskContext task,
       List<Supplier<HeldPages>> given,
       Supplier<Inlet> result) {
-    List<Supplier<HeldPages>> inputs = new ArrayList<>(given);
+    List<Supplier<HeldPages>> parts = new ArrayList<>();
+    IntFunction<Supplier<HeldPages>> inputs = source -> source < 0 ? parts.get(-source - 1) : given.get(source);
     OperatorPlanner sources =
         (node, planner) ->
             node instanceof RoundSource source
@@ -106,8 +109,7 @@ public final class RecursionOperators implements OperatorPlanner {
                             .then(
                                 context ->
                                     new ExchangeSource(
-                                        inputs
-                                            .get(source.sources().get(context.driver()))
+                                        inputs.apply(source.sources().get(context.driver()))
                                             .get()
                                             .open()))))
                 : Optional.empty();
@@ -116,7 +118,7 @@ public final class RecursionOperators implements OperatorPlanner {
         new FragmentPlanner(
             step, task, 1, Stream.concat(Stream.of(sources), planners.get().stream()).toList());
     for (PlanNode part : recursion.parts().subList(0, recursion.parts().size() - 1)) {
-      inputs.add(planner.hold(planner.plan(part)));
+      parts.add(planner.hold(planner.plan(part)));
     }
     planner.end(
         planner

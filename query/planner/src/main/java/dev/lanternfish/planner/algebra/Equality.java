@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** A condition that a hash table can test: two terms whose values hash alike. */
 public record Equality(Term left, Term right, boolean nullsEqual) {
+  public static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
   private static final Set<Kind> INTEGERS =
       Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.OID);
   private static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR, Kind.NAME);
@@ -62,6 +64,15 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
       case ARRAY -> hasSpellings(type.elementType());
       default -> false;
     };
+  }
+
+  /** Whether a condition cannot tell apart two spellings of a value, since it only compares them. */
+  public static boolean isSameForEquals(Term condition) {
+    boolean compares =
+        Logic.is(condition, Expr.Form.IN) || Logic.is(condition, Expr.Form.IS_NULL) || Logic.is(condition, Expr.Form.IS_DISTINCT_FROM)
+            || (condition instanceof Term.Call call && COMPARISONS.contains(call.function()));
+    return !(condition instanceof Variable && hasSpellings(condition.type()))
+        && condition.arguments().stream().allMatch(operand -> (compares && operand instanceof Variable) || isSameForEquals(operand));
   }
 
   static boolean isText(SqlType type) {

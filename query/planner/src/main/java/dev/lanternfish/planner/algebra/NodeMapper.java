@@ -30,10 +30,10 @@ record NodeMapper(
       case Rel.SetOperation set ->
           new Rel.SetOperation(
               set.kind(),
-              all(
-                  set.branches(),
-                  branch -> new Query(inputs.apply(branch.rel()), all(branch.outputs(), terms))),
-              all(set.variables(), definitions));
+              all(set.branches(), this::query), all(set.variables(), definitions));
+      case Rel.Shared shared -> new Rel.Shared(shared.query(), all(shared.variables(), definitions), shared.columns(), all(shared.arguments(), terms));
+      case Rel.Recursive recursive -> new Rel.Recursive(query(recursive.start()), query(recursive.step()), all(recursive.variables(), definitions), definitions.apply(recursive.round()), recursive.distinct());
+      case Rel.LastRound last -> new Rel.LastRound(terms.apply(last.round()), all(last.variables(), definitions), last.positions());
       case Rel.Unary unary -> map(unary, inputs.apply(unary.input()));
     };
   }
@@ -60,7 +60,8 @@ record NodeMapper(
               orderings(first.orderBy()),
               first.count(),
               first.withTies());
-      case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
+      case Rel.Numbered numbered -> new Rel.Numbered(input, definitions.apply(numbered.id()));
+ case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(
               input,
@@ -84,6 +85,10 @@ record NodeMapper(
               calls.limit(),
               calls.pace());
     };
+  }
+
+  private Query query(Query query) {
+    return new Query(inputs.apply(query.rel()), all(query.outputs(), terms));
   }
 
   private List<Assignment> assignments(List<Assignment> assignments) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.planner.algebra.Deferred;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;

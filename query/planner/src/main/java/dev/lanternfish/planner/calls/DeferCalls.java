@@ -1,14 +1,11 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.planner.algebra.Deferred;
+
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
-import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
@@ -49,7 +46,8 @@ public final class DeferCalls {
 
   private Deferred defer(Rel rel, Demand demand) {
     return switch (rel) {
-      case Rel.Scan _, Rel.Rows _ -> Deferred.of(rel);
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ -> Deferred.of(rel);
+      case Rel.Recursive _ -> Deferred.of(Rels.mapInputs(rel, input -> apply(input, false, estimator)));
       case Rel.Join join ->
           new SearchTogether(side -> defer(side, demand.shared()), estimator)
               .apply(join, demand)
@@ -80,28 +78,15 @@ public final class DeferCalls {
   private Deferred through(Rel node, Deferred input, Demand demand) {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
-      case Rel.Compute compute -> {
-        Map<Variable, Term> later = Terms.definitions(compute.assignments());
-        later.values().removeIf(value -> !input.mustWait(value));
-        List<Assignment> now =
-            compute.assignments().stream()
-                .filter(one -> !later.containsKey(one.variable()))
-                .toList();
-        yield input.over(Rels.compute(input.rel(), now)).plus(later, List.of());
-      }
+      case Rel.Compute compute -> input.with(compute.assignments());
+ case Rel.Numbered _ -> input.under(node);
       case Rel.Filter filter -> input.where(filter.condition());
       case Rel.Aggregate aggregate ->
           Deferred.of(new FirstOfEachGroup(input, demand, estimator).aggregate(aggregate));
       case Rel.Window window ->
-          under(window, new FirstOfEachGroup(input, demand, estimator).forWindow(window));
-      case Rel.Sort _ -> under(node, asks ? input.filtered() : input);
+          new FirstOfEachGroup(input, demand, estimator).forWindow(window).under(window);
+      case Rel.Sort _ -> (asks ? input.filtered() : input).under(node);
       case Rel.Generate _, Rel.Expand _ ->
-          under(node, (asks ? input.filtered() : input).readyToRepeat());
-      default -> under(node, input.filtered());
-    };
-  }
-
-  private static Deferred under(Rel node, Deferred input) {
-    return input.over(Rels.withInput(node, input.rel()));
-  }
+          (asks ? input.filtered() : input).readyToRepeat().under(node);
+      default -> input.filtered().under(node); }; }
 }

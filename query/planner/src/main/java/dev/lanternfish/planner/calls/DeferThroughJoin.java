@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.planner.algebra.Deferred;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.Deferred;
+
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Ordering;

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.CostlyConditions;
+
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -19,7 +21,7 @@ import java.util.Map;
 public final class LiftCalls {
   private final Map<Term, CallSite> sites = new HashMap<>();
 
-  private LiftCalls() {}
+  
 
   /**
    * A relation without calls in its terms.
@@ -28,13 +30,13 @@ public final class LiftCalls {
    */
   private record Lifted(Rel rel, Map<Term, CallChain.Answers> answers) {}
 
-  public static Rel apply(Rel rel) {
-    return new LiftCalls().lift(rel).rel;
+  /** Equal calls in all the relations that it is given are one call site. */
+ public Rel apply(Rel rel) { return lift(rel).rel;
   }
 
   private Lifted lift(Rel rel) {
     return switch (rel) {
-      case Rel.Scan _, Rel.Rows _, Rel.SetOperation _ ->
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.SetOperation _, Rel.Recursive _ ->
           new Lifted(Rels.mapInputs(rel, input -> lift(input).rel), Map.of());
       case Rel.Join join -> liftJoin(join);
 

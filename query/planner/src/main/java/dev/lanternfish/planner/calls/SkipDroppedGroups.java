@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -11,7 +13,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * semi-join below the aggregate. Partitions of a window are groups too.
  */
 public final class SkipDroppedGroups {
-  /** A first run can hold those made for other aggregates, so each further one may double it. */
-  static final int MAX_COPIED_NODES = 200;
+  
 
   /** From the root down to the node that groups. */
   private final List<Rel> path;
@@ -43,6 +43,12 @@ public final class SkipDroppedGroups {
 
   /** The place in the path of a LIMIT whose OFFSET the first run applies. */
   private int stepWithoutOffset = -1;
+
+  /** By place in the path, the conditions on whole groups that only the first run tests. */
+  private final Map<Integer, List<Term>> settled = new HashMap<>();
+
+  /** Whether the first run has come to a join. */
+  private boolean joined;
 
   private SkipDroppedGroups(List<Rel> path, Rel.Unary grouping) {
     this.path = path;
@@ -118,7 +124,7 @@ public final class SkipDroppedGroups {
     Rel rows = grouping;
     Rel kept = null;
     boolean everyCondition = true;
-    boolean joined = false;
+    
     for (int i = path.size() - 2; i >= 0; i--) {
       Rel node = over(i, rows);
       if (node instanceof Rel.Compute || node instanceof Rel.Sort) {
@@ -128,7 +134,10 @@ public final class SkipDroppedGroups {
         everyCondition &= cheap.equals(Logic.conjuncts(filter.condition()));
         rows = Rels.filter(rows, cheap);
         kept = cheap.isEmpty() ? kept : rows;
-      } else if (node instanceof Rel.Join join && isRowByRow(join, rows) && needsNoModel(join)) {
+        if (!joined && grouping instanceof Rel.Aggregate) {
+          settled.put(i, cheap);
+        }
+      } else if (node instanceof Rel.Join join && isRowByRow(join, rows) && needsNoModel(join) && Sharing.canCopy(keysOf(join))) {
         // A first join on the keys alone is left to SkipUnjoinedGroups.
         boolean drops = joined || Terms.uses(join.condition(), otherThanKeys());
         rows = join;
@@ -170,14 +179,14 @@ public final class SkipDroppedGroups {
     Rel first = new Rel.Limit(rows, 0, limit.rowsRead());
     List<Rel> run = Rels.nodes(keysOf(first));
     return run.stream().noneMatch(node -> node instanceof Rel.Window)
-            && run.size() <= MAX_COPIED_NODES
+            
             && keys.stream()
                 .noneMatch(
                     key ->
                         Terms.hasCalls(key)
                             || Terms.needsItsGuard(key)
                             || Terms.uses(key, Rels.answers(window)))
-            && Ties.isRepeatable(keysOf(rows))
+            && Sharing.canCopy(keysOf(rows))
         ? first
         : null;
   }
@@ -206,6 +215,9 @@ public final class SkipDroppedGroups {
     if (step == stepWithoutOffset && node instanceof Rel.Limit limit) {
       return new Rel.Limit(input, 0, limit.count());
     }
+    if (node instanceof Rel.Filter filter && settled.get(step) instanceof List<Term> tested) {
+      return Rels.filter(input, Logic.conjuncts(filter.condition()).stream().filter(one -> !tested.contains(one)).toList());
+    }
     return Rels.mapInputs(node, old -> old.equals(next) ? input : old);
   }
 
@@ -214,11 +226,22 @@ public final class SkipDroppedGroups {
         new Rel.Compute(rows, keysAbove), Terms.definitions(keysAbove).keySet());
   }
 
-  /** Whether a second run can tell without a call which rows these are, and in what order. */
+  /**
+   * Whether a second run can tell without a call which rows these are, and in what order. An
+   * aggregate's values may come out otherwise, as a sum of floats does, if only that run's count.
+   */
   private boolean needsNoModel(Rel rows) {
     Rel run = keysOf(rows);
     return !Rels.hasCalls(run)
-        && Ties.isRepeatable(run)
-        && Rels.nodes(run).size() <= MAX_COPIED_NODES;
+        && Sharing.isSmall(run)
+        && Rels.nodes(run).stream()
+            .allMatch(node -> Sharing.isDetermined(node) || (!joined && isGroupingAggregate(node)));
+  }
+
+  private boolean isGroupingAggregate(Rel node) {
+    return node instanceof Rel.Aggregate aggregate
+        && grouping instanceof Rel.Aggregate groups
+        && aggregate.keys().equals(groups.keys())
+        && aggregate.keyValues().stream().noneMatch(Terms::isVolatile);
   }
 }

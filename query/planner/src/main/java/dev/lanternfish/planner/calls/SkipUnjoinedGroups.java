@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -9,7 +11,6 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
 import java.util.List;
@@ -74,17 +75,13 @@ public final class SkipUnjoinedGroups {
             .filter(key -> !key.nullsEqual())
             .map(key -> Logic.not(Logic.isNull(key.right())))
             .toList();
-    // Sorting by every column must not cost calls.
-    Rel other = Rels.hasCalls(sides.other) ? sides.other : Ties.broken(sides.other);
-    Rel partners =
-        PruneUnused.apply(
-            Rels.filter(other, hasKeys),
-            Terms.variables(keys.stream().map(Equality::right).toList()));
-    if (Rels.hasCalls(partners)
-        || !(Rels.hasCalls(other) ? Ties.isRepeatable(partners) : Ties.canBeBroken(partners))
-        || Rels.nodes(partners).size() > SkipDroppedGroups.MAX_COPIED_NODES) {
+    Set<Variable> columns = Terms.variables(keys.stream().map(Equality::right).toList());
+    Rel partners = PruneUnused.apply(Rels.filter(sides.other, hasKeys), columns);
+    if (Rels.hasCalls(partners)) {
       return sides;
     }
+    Rel other = Sharing.canCopy(partners) ? sides.other : Sharing.rereadable(sides.other);
+    partners = PruneUnused.apply(Rels.filter(other, hasKeys), columns);
     Rel reduced = new SkipUnjoinedGroups(partners).restrict(sides.grouped, keys);
     return reduced.equals(sides.grouped) ? sides : new Sides(reduced, other);
   }
@@ -95,7 +92,7 @@ public final class SkipUnjoinedGroups {
       return rel;
     }
     return switch (rel) {
-      case Rel.Scan _, Rel.Rows _, Rel.Limit _ -> rel;
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _, Rel.Limit _ -> rel;
       case Rel.Join join ->
           Rels.rejoin(
               join,

@@ -41,7 +41,7 @@ public final class UnmatchedToAnti {
 
   private static boolean letsCallsWait(Rel node) {
     return switch (node) {
-      case Rel.Scan _, Rel.Rows _, Rel.Filter _, Rel.Compute _ -> true;
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.Filter _, Rel.Compute _ -> true;
       case Rel.Join join -> join.kind() == JoinKind.INNER;
       default -> false;
     };

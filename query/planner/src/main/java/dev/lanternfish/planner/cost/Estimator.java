@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.cost;
 
+import com.google.common.collect.Streams;
+
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
@@ -113,6 +115,11 @@ public final class Estimator {
             Math.min(passing.rows(), passing.distinct(first.partitionBy()) * first.count()));
       }
       case Rel.Sort sort -> of(sort.input());
+      case Rel.Numbered numbered -> of(numbered.input());
+      case Rel.Shared shared -> renamed(of(shared.query().rel()), shared.columns(), shared.variables());
+      case Rel.LastRound _ -> new Estimate(GENERATED_ROWS, Map.of());
+      case Rel.Recursive recursive ->
+          new Estimate(of(recursive.start().rel()).rows() + of(recursive.step().rel()).rows() * GENERATED_ROWS, Map.of());
       case Rel.Window window -> ofWindow(window);
     };
   }
@@ -169,6 +176,12 @@ public final class Estimator {
         column.min(),
         column.max(),
         column.shares());
+  }
+
+  private static Estimate renamed(Estimate input, List<Variable> columns, List<Variable> names) {
+    Map<Variable, Estimate.Values> values = new HashMap<>();
+    Streams.forEachPair(names.stream(), columns.stream().map(input::of), values::put);
+    return new Estimate(input.rows(), values);
   }
 
   private static Estimate filtered(Estimate input, Term condition) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.explain;
 
+import dev.lanternfish.planner.algebra.SharedQueries;
+
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
@@ -23,9 +25,7 @@ public final class CallEstimator {
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
     CallEstimator calls = new CallEstimator(estimator);
-    if (Rels.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) {
-      calls.visit(rel, 1);
-    }
+    if (SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) { SharedQueries.relations(rel).forEach(each -> calls.visit(each, 1)); }
     return List.copyOf(calls.sites.values());
   }
 

@@ -122,7 +122,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
                           input ->
                               input == RoundSource.LAST_ROUND
                                   ? "the last round"
-                                  : "the recursion's input " + (input + 1))
+                                  : (input > 0 ? "invariant " : "part ") + Math.abs(input))
                       .collect(joining(" and ")));
       case TableWrite write -> List.of("Write " + write.target().name());
       case RemoteSource source ->

@@ -38,12 +38,12 @@ public final class PlanText {
       }
     }
     List<String> lines = new ArrayList<>();
-    print(plan.root().root(), "", actual, lines);
+    print(plan.root().root(), "", actual, new ArrayList<>(), lines);
     return lines;
   }
 
   private void print(
-      PlanNode node, String indent, IdentityHashMap<PlanNode, Long> actual, List<String> lines) {
+      PlanNode node, String indent, IdentityHashMap<PlanNode, Long> actual, List<Integer> shared, List<String> lines) {
     List<String> text = nodes.lines(node);
     StringJoiner rows = new StringJoiner(", ", "  (", ")").setEmptyValue("");
     annotations
@@ -56,14 +56,23 @@ public final class PlanText {
     if (node instanceof RemoteSource source) {
       for (int id : source.fragments()) {
         Fragment fragment = plan.fragments().get(id);
-        lines.add(indent + text.getFirst() + " " + exchange(fragment));
-        print(fragment.root(), deeper, actual, lines);
+        String heading = indent + text.getFirst() + " " + exchange(fragment);
+        if (shared.contains(id)) {
+          lines.add(heading + ", shared rows " + (shared.indexOf(id) + 1) + " again");
+          continue;
+        }
+        if (plan.isShared(fragment)) {
+          shared.add(id);
+          heading += ", shared rows " + shared.size();
+        }
+        lines.add(heading);
+        print(fragment.root(), deeper, actual, shared, lines);
       }
       return;
     }
     lines.add(indent + text.getFirst() + rows);
     text.stream().skip(1).forEach(detail -> lines.add(deeper + "| " + detail));
-    node.inputs().forEach(input -> print(input, deeper, actual, lines));
+    node.inputs().forEach(input -> print(input, deeper, actual, shared, lines));
   }
 
   private String exchange(Fragment sender) {

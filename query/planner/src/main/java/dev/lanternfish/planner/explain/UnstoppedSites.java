@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.explain;
 
+import dev.lanternfish.planner.algebra.SharedQueries;
+
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
@@ -19,7 +21,7 @@ public final class UnstoppedSites {
   /** What EXPLAIN says about each, by the site's id. */
   public static Map<Integer, String> notes(Rel rel) {
     UnstoppedSites sites = new UnstoppedSites();
-    sites.visit(rel, Map.of(), null);
+    SharedQueries.relations(rel).forEach(each -> sites.visit(each, Map.of(), null));
     return sites.notes;
   }
 

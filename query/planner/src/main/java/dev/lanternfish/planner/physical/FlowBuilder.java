@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.physical;
 
+import java.util.function.Supplier;
+
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
@@ -153,16 +155,19 @@ final class FlowBuilder {
    * variables.
    */
   Flow exchange(List<Flow> inputs, Partitioning partitioning, List<SortKey> order, Placement to) {
-    List<Integer> ids = new ArrayList<>();
-    for (Flow input : inputs) {
-      ids.add(fragments.size());
-      fragments.add(new Fragment(fragments.size(), input.node(), input.placement(), partitioning));
-    }
-    return start(
-        new RemoteSource(ids, inputs.getFirst().node().types(), order),
-        inputs.getFirst().columns(),
-        to,
-        List.of());
+    List<Integer> ids = inputs.stream().map(input -> end(input, partitioning)).toList();
+    return start(new RemoteSource(ids, inputs.getFirst().node().types(), order), inputs.getFirst().columns(), to, List.of());
+  }
+
+  private int end(Flow input, Partitioning partitioning) {
+    fragments.add(new Fragment(fragments.size(), input.node(), input.placement(), partitioning));
+    return fragments.size() - 1;
+  }
+
+  /** Ends a fragment, and returns what starts one more reader of it. */
+  Supplier<Flow> share(Flow rows) {
+    int id = end(rows, rows.isDistributed() ? Partitioning.SPREAD : Partitioning.GATHER);
+    return () -> start(new RemoteSource(List.of(id), rows.node().types(), List.of()), rows.columns(), rows.placement(), List.of());
   }
 
   List<Fragment> finish(Flow result) {

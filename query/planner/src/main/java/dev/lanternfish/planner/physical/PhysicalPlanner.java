@@ -1,5 +1,14 @@
 package dev.lanternfish.planner.physical;
 
+import dev.lanternfish.plan.RoundSource;
+import dev.lanternfish.plan.RowIds;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Sharing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Fragment;
@@ -26,11 +35,9 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +56,12 @@ public final class PhysicalPlanner {
   private final JoinPlanner joins;
   private final AggregatePlanner aggregates;
   private final CallPlanner callPlanner;
-  private final CallInputs callInputs;
+private final CallInputs callInputs;
+  private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private boolean makesCalls;
+
+  /** That of the recursion whose step is being planned. */
+  private @Nullable Rounds rounds;
 
   public PhysicalPlanner(Estimator estimator, int workers, boolean job, Annotations annotations) {
     this.estimator = estimator;
@@ -70,7 +81,7 @@ public final class PhysicalPlanner {
    */
   public List<Fragment> plan(
       Rel rel, List<Variable> outputs, @Nullable WriteTarget target, boolean readInPart) {
-    makesCalls = Rels.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance);
+    makesCalls = SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance);
     Flow result =
         flows.project(
             plan(rel, Set.copyOf(outputs), readInPart),
@@ -90,6 +101,10 @@ public final class PhysicalPlanner {
 
   /** A flow with those of the needed variables that the relation has, and no others. */
   private Flow plan(Rel rel, Set<Variable> needed, boolean readInPart) {
+    if (rounds instanceof Rounds step && !Rels.free(rel).contains(step.round)) {
+      Flow invariant = within(step.outer, () -> plan(rel, needed, false));
+      return step.read(List.of(step.addInvariant(invariant)), invariant.columns());
+    }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
     Flow flow =
         switch (rel) {
@@ -117,6 +132,9 @@ public final class PhysicalPlanner {
           case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
               gated(gated, needed);
           case Rel.SetOperation union -> union(union);
+          case Rel.Shared reader -> shared(reader);
+          case Rel.Recursive recursive -> recursion(recursive);
+          case Rel.LastRound last -> lastRound(last);
           case Rel.Unary unary -> {
             boolean readInPartBelow =
                 readInPart
@@ -146,9 +164,9 @@ public final class PhysicalPlanner {
           limit(
               flows.gather(input.isDistributed() ? first(input, limit.rowsRead()) : input), limit);
       case Rel.Generate generate -> generate(generate, input);
+ case Rel.Numbered numbered -> flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
       case Rel.Calls calls ->
-          readInPart || calls.isStopped()
-              ? callPlanner.calls(calls, flows.gather(input))
+          readInPart || calls.isStopped() || rounds != null ? callPlanner.calls(calls, flows.gather(input))
               : callInputs.calls(calls, input, callPlanner);
     };
   }
@@ -256,15 +274,49 @@ public final class PhysicalPlanner {
         Rels.defined(generate));
   }
 
+  private Flow shared(Rel.Shared reader) {
+    List<Object> key = List.of(reader.query(), reader.arguments());
+    if (!shared.containsKey(key)) {
+      Flow rows = plan(Sharing.rowsOf(reader), Set.copyOf(reader.query().columns()), false);
+      if (rounds instanceof Rounds step) {
+        List<Integer> part = List.of(step.addPart(rows));
+        shared.put(key, () -> step.read(part, rows.columns()));
+      } else {
+        shared.put(key, flows.share(rows));
+      }
+    }
+    return flows.project(requireNonNull(shared.get(key)).get(), Assignment.zip(reader.variables(), reader.columns()));
+  }
+
+  private Flow recursion(Rel.Recursive recursive) {
+    Flow start = branch(recursive.start(), recursive.variables());
+    Rounds step = new Rounds(recursive.round(), recursive.variables(), rounds, flows);
+    return step.finish(start, within(step, () -> branch(recursive.step(), recursive.variables())), recursive.distinct());
+  }
+
+  private Flow lastRound(Rel.LastRound last) {
+    Rounds step = requireNonNull(rounds);
+    return flows.project(
+        step.read(List.of(RoundSource.LAST_ROUND), step.columns),
+        Assignment.zip(last.variables(), last.positions().stream().map(step.columns::get).toList()));
+  }
+
+  private Flow within(@Nullable Rounds step, Supplier<Flow> plan) {
+    Rounds before = rounds;
+    rounds = step;
+    Flow flow = plan.get();
+    rounds = before;
+    return flow;
+  }
+
+  private Flow branch(Query branch, List<Variable> columns) {
+    return flows.project(plan(branch.rel(), Terms.variables(branch.outputs()), false), Assignment.zip(columns, branch.outputs()));
+  }
+
   private Flow union(Rel.SetOperation union) {
-    List<Flow> branches = new ArrayList<>();
-    for (Query branch : union.branches()) {
-      List<Assignment> outputs =
-          IntStream.range(0, union.variables().size())
-              .mapToObj(i -> new Assignment(union.variables().get(i), branch.outputs().get(i)))
-              .toList();
-      branches.add(
-          flows.project(plan(branch.rel(), Terms.variables(branch.outputs()), false), outputs));
+    List<Flow> branches = union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
+    if (rounds instanceof Rounds step) {
+      return step.read(branches.stream().map(step::addPart).toList(), union.variables());
     }
     return branches.stream().anyMatch(Flow::isDistributed)
         ? flows.exchange(branches, Partitioning.SPREAD, List.of(), Placement.WORKERS)
@@ -272,7 +324,7 @@ public final class PhysicalPlanner {
   }
 
   private Flow spreadIfLarge(Flow input, Rel rel, double rows) {
-    return input.isDistributed() || input.ordered() || estimator.of(rel).rows() <= rows
+    return input.isDistributed() || input.ordered() || rounds != null || estimator.of(rel).rows() <= rows
         ? input
         : flows.send(input, Partitioning.SPREAD, Placement.WORKERS);
   }

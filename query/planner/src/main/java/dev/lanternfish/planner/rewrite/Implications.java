@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 
 /** What must hold for a row that passes some conditions. */
 final class Implications {
-  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+  
   private static final Set<String> NULL_ON_NULL =
-      Sets.union(COMPARISONS, Set.of("+", "-", "*", "/", "%", "~~", "~~*", "!~~", "!~~*"));
+      Sets.union(Equality.COMPARISONS, Set.of("+", "-", "*", "/", "%", "~~", "~~*", "!~~", "!~~*"));
 
   private Implications() {}
 
@@ -81,7 +81,7 @@ final class Implications {
 
   private static boolean comparesWithConstants(Term fact, Variable variable) {
     return (Logic.is(fact, Form.IN)
-            || (fact instanceof Term.Call call && COMPARISONS.contains(call.function())))
+            || (fact instanceof Term.Call call && Equality.COMPARISONS.contains(call.function())))
         && fact.arguments().contains(variable)
         && fact.arguments().stream()
             .allMatch(argument -> argument.equals(variable) || argument instanceof Term.Literal);

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -9,7 +11,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,7 +110,7 @@ public final class LowerSetOperations {
                 partners,
                 term ->
                     Terms.hasCalls(term) || Terms.hasSubquery(term) || Terms.needsItsGuard(term))
-            && Ties.isRepeatable(partners)
+            && Sharing.canCopy(partners)
             && Rels.free(other.rel()).isEmpty();
     return pays
         ? new Query(

@@ -1,5 +1,9 @@
 package dev.lanternfish.planner.rewrite;
 
+import com.google.common.collect.Streams;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -32,6 +36,15 @@ public final class PruneUnused {
             yield new Rel.Scan(
                 scan.source(), pick(scan.variables(), kept), pick(scan.positions(), kept));
           }
+          case Rel.Shared shared -> {
+            List<Integer> kept = kept(shared.variables(), needed);
+            yield new Rel.Shared(shared.query(), pick(shared.variables(), kept), pick(shared.columns(), kept), shared.arguments());
+          }
+          case Rel.LastRound last -> {
+            List<Integer> kept = kept(last.variables(), needed);
+            yield new Rel.LastRound(last.round(), pick(last.variables(), kept), pick(last.positions(), kept));
+          }
+          case Rel.Recursive recursive when !recursive.distinct() -> withUnusedAsNull(recursive, needed);
           case Rel.Rows rows -> {
             List<Integer> kept = kept(rows.variables(), needed);
             yield new Rel.Rows(
@@ -75,7 +88,8 @@ public final class PruneUnused {
           prune(compute.input(), needed, orderNeeded);
       case Rel.Window window when window.calls().isEmpty() -> prune(window.input(), needed, false);
       case Rel.Aggregate aggregate when Rels.defined(aggregate).isEmpty() -> Rel.ONE_ROW;
-      case Rel.Sort sort when !orderNeeded -> prune(sort.input(), needed, false);
+      case Rel.Numbered numbered when !needed.contains(numbered.id()) -> prune(numbered.input(), needed, orderNeeded);
+ case Rel.Sort sort when !orderNeeded -> prune(sort.input(), needed, false);
       case Rel.Join join when addsNothing(join, needed) -> prune(join.left(), needed, false);
       case Rel.Join join -> pruneSides(join, with(needed, Terms.variables(join.condition())));
       default -> {
@@ -84,6 +98,28 @@ public final class PruneUnused {
         yield Rels.mapInputs(node, input -> prune(input, below, orderBelow));
       }
     };
+  }
+
+  /** A column is also needed if a needed one of the next round is made from it. */
+  private static Rel withUnusedAsNull(Rel.Recursive recursive, Set<Variable> needed) {
+    Set<Integer> kept = new TreeSet<>(kept(recursive.variables(), needed));
+    boolean grew = true;
+    while (grew) {
+      grew = false;
+      Rel step = apply(recursive.step().rel(), Terms.variables(pick(recursive.step().outputs(), List.copyOf(kept))));
+      for (Rel node : Rels.allNodes(step)) {
+        if (node instanceof Rel.LastRound last && last.round().equals(recursive.round())) {
+          grew |= kept.addAll(last.positions());
+        } else if (node instanceof Rel.Shared shared && shared.arguments().contains(recursive.round())) {
+          return recursive;
+        }
+      }
+    }
+    UnaryOperator<Query> blank =
+        query -> new Query(query.rel(),
+            Streams.mapWithIndex(query.outputs().stream(),
+                    (output, i) -> kept.contains((int) i) ? output : Terms.nullOf(output.type())).toList());
+    return new Rel.Recursive(blank.apply(recursive.start()), blank.apply(recursive.step()), recursive.variables(), recursive.round(), false);
   }
 
   private static Rel pruneSides(Rel.Join join, Set<Variable> needed) {

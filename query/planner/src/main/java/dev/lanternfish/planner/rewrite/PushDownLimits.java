@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.lanternfish.plan.JoinKind;
@@ -11,7 +13,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -79,7 +80,7 @@ public final class PushDownLimits {
               && Rels.asksAboutPartners(join)
               && !Terms.uses(condition, Rels.variables(join.right())) -> {
         Rel left = new Rel.Filter(join.left(), condition);
-        yield canRunTwice(left)
+        yield isPlain(left)
             ? withoutFruitlessRows(Rels.rejoin(join, left, join.right()))
             : Optional.empty();
       }
@@ -88,7 +89,7 @@ public final class PushDownLimits {
               && join.condition().equals(Logic.TRUE)
               && Rels.isLateral(join)
               && Rels.asksAboutPartners(join)
-              && canRunTwice(join.left()) ->
+              && isPlain(join.left()) ->
           Rels.hasExactlyOneRow(join.right())
               ? Optional.of(join)
               : candidates(join.right())
@@ -98,9 +99,8 @@ public final class PushDownLimits {
     };
   }
 
-  /** Decorrelation reads a join's left side again, LIMIT and all. */
-  private static boolean canRunTwice(Rel rel) {
-    return Ties.canBeBroken(rel) && !Rels.anyTerm(rel, Terms::hasSubquery);
+  private static boolean isPlain(Rel rel) {
+    return !Rels.anyTerm(rel, term -> Terms.isVolatile(term) || Terms.hasSubquery(term));
   }
 
   /** The filtered rows of which a subquery takes the first few, so that it is empty if they are. */
@@ -108,8 +108,7 @@ public final class PushDownLimits {
     return belowValuesAndOrder(subquery) instanceof Rel.Limit limit
             && limit.offset() == 0
             && belowValuesAndOrder(limit.input()) instanceof Rel.Filter filter
-            && canRunTwice(filter)
-            && Ties.isRepeatable(filter)
+            && isPlain(filter) && Sharing.canCopy(filter)
         ? Optional.of(filter)
         : Optional.empty();
   }

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -7,7 +9,6 @@ import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Optional;
@@ -104,11 +105,8 @@ public record Decorrelate(Estimator estimator) {
   }
 
   private boolean wantsFewGroups(Rel.Join join) {
-    Rel keys = Domain.source(join);
-    if (!Ties.isRepeatable(keys)) {
-      return false;
-    }
-    return keys instanceof Rel.Filter
+    Rel keys = Domain.source(join, List.of());
+    return Sharing.canCopy(keys) && keys instanceof Rel.Filter
         && Rels.free(keys).isEmpty()
         && estimator.of(keys).rows() * WORTHWHILE_REDUCTION < estimator.largestScan(join.right());
   }

@@ -1,10 +1,10 @@
 package dev.lanternfish.planner.subquery;
 
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -29,27 +29,25 @@ import java.util.Set;
  */
 final class Domain {
 
-  /**
-   * A source can hold the copies made for earlier subqueries, so each further one may double it.
-   */
-  private static final int MAX_SOURCE_NODES = 2_000;
+  
 
   private final List<Variable> outer;
   private final Rel source;
+  private final boolean byRow;
 
-  /** The join's left side must have been through {@link Ties#broken}. */
-  Domain(Rel.Join join) {
-    this.outer = outer(join);
-    this.source = source(join);
-    if (Rels.nodes(source).size() > MAX_SOURCE_NODES) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "the statement has too many correlated subqueries that depend on each other");
-    }
-    if (Rels.anyTerm(source, Terms::isVolatile)) {
-      throw SqlException.unsupported(
-          "a subquery of this form that depends on a volatile function or on a model above temperature 0");
-    }
+  /** Those of the outer variables that tell the values apart. The others follow from them. */
+  private final List<Variable> keys;
+
+  /**
+   * @param join its left side can be read again
+   * @param more variables of the left side that must tell values apart too
+   * @param byRow whether those are a row's id, so that each row has a run of its own
+   */
+  Domain(Rel.Join join, List<Variable> more, boolean byRow) {
+    this.outer = Stream.concat(outer(join).stream(), more.stream()).toList();
+    this.keys = byRow ? more : outer;
+    this.byRow = byRow;
+    this.source = source(join, more);
   }
 
   /**
@@ -69,14 +67,18 @@ final class Domain {
       keys.add(new Assignment(variable.fresh(), requireNonNull(renamed.get(variable))));
       values.put(variable, keys.getLast().variable());
     }
-    return new Bound(new Rel.Aggregate(copy, keys, List.of()), values);
+    return new Bound(byRow ? new Rel.Compute(copy, keys) : new Rel.Aggregate(copy, keys, List.of()), values);
   }
 
   List<Variable> outer() {
     return outer;
   }
 
-  private static List<Variable> outer(Rel.Join join) {
+  List<Variable> keys() {
+    return keys;
+  }
+
+  static List<Variable> outer(Rel.Join join) {
     return List.copyOf(Sets.intersection(Rels.free(join.right()), Rels.variables(join.left())));
   }
 
@@ -84,14 +86,16 @@ final class Domain {
    * The rows to take the values from: as few as can be if each costs calls or can fail, and else
    * those that are quickest to get.
    */
-  static Rel source(Rel.Join join) {
+  static Rel source(Rel.Join join, List<Variable> more) {
     boolean exact = Rels.hasCalls(join.right()) || Rels.needsItsGuard(join.right());
     Set<Variable> right = Rels.variables(join.right());
     List<Term> guard =
         Logic.conjuncts(join.condition()).stream()
             .filter(conjunct -> !Terms.uses(conjunct, right) && Logic.isTwoValued(conjunct))
             .toList();
-    return superset(Rels.filter(join.left(), guard), new HashSet<>(outer(join)), exact);
+    Set<Variable> needed = new HashSet<>(outer(join));
+ needed.addAll(more);
+ return superset(Rels.filter(join.left(), guard), needed, exact);
   }
 
   private static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {
@@ -135,19 +139,11 @@ final class Domain {
             ? superset(join.right(), needed, false)
             : rel;
       }
-      case Rel.Window window
-          when window.orderBy().isEmpty()
-              && window.calls().size() == 1
-              && window.calls().getFirst().function().equals("row_number") -> {
-        // More rows in a partition only add numbers to it.
-        Set<Variable> keys = Terms.variables(window.partitionBy());
-        Set<Variable> below = Sets.difference(needed, Set.of(window.calls().getFirst().variable()));
-        if (below.size() == needed.size()) {
-          return superset(window.input(), needed, exact);
-        }
-        return keys.containsAll(Sets.intersection(below, Rels.variables(window)))
-            ? Rels.withInput(window, superset(window.input(), keys, exact))
-            : rel;
+      case Rel.Window window when Collections.disjoint(needed, Rels.defined(window)) -> {
+        return superset(window.input(), needed, exact);
+      }
+      case Rel.Sort sort -> {
+        return superset(sort.input(), needed, exact);
       }
       default -> {
         return rel;

@@ -1,8 +1,15 @@
 package dev.lanternfish.planner.subquery;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.planner.algebra.Sharing;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -18,10 +25,8 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import dev.lanternfish.planner.subquery.Domain.Bound;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +40,26 @@ import java.util.stream.Stream;
 public final class DomainJoin {
   private final Domain domain;
 
+  /** The rounds of the recursions that now carry the outer values, and at which position. */
+  private final Map<Variable, Integer> rounds = new HashMap<>();
+
+  private final Map<List<Object>, Bound> boundShared = new HashMap<>();
+
   private DomainJoin(Domain domain) {
     this.domain = domain;
   }
 
   public static Rel apply(Rel.Join lateral) {
-    Rel left =
-        Ties.isRepeatable(Domain.source(lateral)) ? lateral.left() : Ties.broken(lateral.left());
-    Rel.Join join = withRowsToldApart(Rels.rejoin(lateral, left, lateral.right()));
-    DomainJoin rule = new DomainJoin(new Domain(join));
+    boolean byRow =
+        Rels.anyTerm(lateral.right(), Terms::callsVolatileFunction)
+            || Domain.outer(lateral).stream().anyMatch(value -> isSlowToCompare(value.type()));
+    Rel left = byRow ? new Rel.Numbered(lateral.left(), new Variable("row", SqlType.BYTEA)) : withSpellings(lateral);
+    List<Variable> more = left == lateral.left() ? List.of() : Rels.defined(left);
+    Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
+    if (!Sharing.canCopy(Domain.source(join, more))) {
+      join = Rels.rejoin(join, Sharing.rereadable(left), join.right());
+    }
+    DomainJoin rule = new DomainJoin(new Domain(join, more, byRow));
     if (join.kind() == JoinKind.LEFT
         && join.condition().equals(Logic.TRUE)
         && join.right() instanceof Rel.Aggregate aggregate
@@ -53,55 +69,33 @@ public final class DomainJoin {
       Bound input = rule.bind(aggregate.input());
       Rel bound = Rels.withInput(Rels.substitute(groups.aggregate(), input.values()), input.rel());
       return Rels.compute(
-          joinBack(join, rule.groupByValues((Rel.Aggregate) bound, input.values())),
+          rule.joinBack(join, rule.groupByValues((Rel.Aggregate) bound, input.values())),
           groups.counts());
     }
-    return joinBack(join, rule.bind(join.right()));
+    return rule.joinBack(join, rule.bind(join.right()));
   }
 
-  /**
-   * Outer rows with equal values share one run of the right side. This adds values that differ
-   * where they must not: where each needs its own {@code random()}, or one is 1.0 and another 1.00.
-   */
-  private static Rel.Join withRowsToldApart(Rel.Join join) {
-    List<Term> outer =
-        List.copyOf(Sets.intersection(Rels.free(join.right()), Rels.variables(join.left())));
+  private static boolean isSlowToCompare(SqlType type) {
+    return type.kind() == Kind.ARRAY || type.kind() == Kind.JSON || type.kind() == Kind.JSONB;
+  }
+
+  /** Outer rows with equal values share one run of the right side, but 1.0 and 1.00 must not. */
+  private static Rel withSpellings(Rel.Join join) {
     List<Assignment> spellings =
-        outer.stream()
+        Domain.outer(join).stream()
             .filter(value -> Equality.hasSpellings(value.type()))
-            .map(
-                value ->
-                    Assignment.of(
-                        "spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
+            .map(value -> Assignment.of("spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
             .toList();
-    Rel left = Rels.compute(join.left(), spellings);
-    List<Term> added = new ArrayList<>(spellings.stream().map(Assignment::variable).toList());
-    if (Rels.anyTerm(join.right(), Terms::callsVolatileFunction)) {
-      Variable number = new Variable("draw", SqlType.BIGINT);
-      left =
-          new Rel.Window(
-              left,
-              Stream.concat(outer.stream(), added.stream()).toList(),
-              List.of(),
-              List.of(
-                  new Rel.WindowValue(number, "row_number", List.of(), null, Rel.Frame.DEFAULT)));
-      added.add(number);
-    }
-    Rel right =
-        Rels.filter(
-            join.right(), added.stream().map(value -> Logic.notDistinct(value, value)).toList());
-    return Rels.rejoin(join, left, right);
-  }
+    return Rels.compute(join.left(), spellings); }
 
-  private static Rel joinBack(Rel.Join join, Bound right) {
-    List<Term> conditions = new ArrayList<>();
-    right.values().forEach((outer, value) -> conditions.add(Logic.notDistinct(outer, value)));
+  private Rel joinBack(Rel.Join join, Bound right) {
+    List<Term> conditions = same(Maps.toMap(domain.keys(), key -> key), right.values());
     conditions.add(join.condition());
     return Rels.rejoin(join, join.left(), right.rel(), conditions);
   }
 
   private boolean isCorrelated(Rel rel) {
-    return !Collections.disjoint(Rels.free(rel), domain.outer());
+    return Rels.free(rel).stream().anyMatch(free -> domain.outer().contains(free) || rounds.containsKey(free));
   }
 
   private Bound bind(Rel rel) {
@@ -116,6 +110,16 @@ public final class DomainJoin {
     return switch (rel) {
       case Rel.Join join -> bindJoin(join);
       case Rel.SetOperation union -> bindUnion(union);
+      case Rel.Shared shared -> bindShared(shared);
+      case Rel.Recursive recursive -> bindRecursive(recursive);
+      case Rel.LastRound last -> {
+        Map<Variable, Variable> values = fresh();
+        int first = requireNonNull(rounds.get(last.round()));
+        yield new Bound(
+            new Rel.LastRound(last.round(), concat(last.variables(), values.values()),
+                concat(last.positions(), IntStream.range(first, first + values.size()).boxed().toList())),
+            values);
+      }
       case Rel.Unary unary -> {
         Bound input = bind(unary.input());
         yield keepApart(
@@ -127,7 +131,7 @@ public final class DomainJoin {
   }
 
   private Bound keepApart(Rel node, Map<Variable, Variable> values) {
-    List<Term> partition = List.copyOf(values.values());
+    List<Term> partition = domain.keys().stream().<Term>map(values::get).toList();
     return switch (node) {
       case Rel.Aggregate aggregate ->
           aggregate.keys().isEmpty()
@@ -149,9 +153,17 @@ public final class DomainJoin {
   private Bound groupByValues(Rel.Aggregate aggregate, Map<Variable, Variable> values) {
     List<Assignment> keys = new ArrayList<>(aggregate.keys());
     Map<Variable, Variable> grouped = fresh();
+    List<Rel.AggregateValue> calls = new ArrayList<>(aggregate.calls());
     values.forEach(
-        (outer, value) -> keys.add(new Assignment(requireNonNull(grouped.get(outer)), value)));
-    return new Bound(new Rel.Aggregate(aggregate.input(), keys, aggregate.calls()), grouped);
+        (outer, value) -> {
+          Variable name = requireNonNull(grouped.get(outer));
+          if (domain.keys().contains(outer)) {
+            keys.add(new Assignment(name, value));
+          } else {
+            calls.add(new Rel.AggregateValue(name, "any_value", List.of(value), false, null, List.of()));
+          }
+        });
+    return new Bound(new Rel.Aggregate(aggregate.input(), keys, calls), grouped);
   }
 
   /**
@@ -218,23 +230,46 @@ public final class DomainJoin {
   }
 
   private Bound bindUnion(Rel.SetOperation union) {
-    List<Query> branches = new ArrayList<>();
-    for (Query branch : union.branches()) {
-      Bound bound = bind(branch.rel());
-      branches.add(
-          new Query(
-              bound.rel(),
-              Stream.concat(branch.outputs().stream(), domain.outer().stream())
-                  .map(output -> Terms.substitute(output, bound.values()))
-                  .toList()));
-    }
     Map<Variable, Variable> values = fresh();
     return new Bound(
-        new Rel.SetOperation(
-            union.kind(),
-            branches,
-            Stream.concat(union.variables().stream(), values.values().stream()).toList()),
+        new Rel.SetOperation(union.kind(), union.branches().stream().map(this::bindBranch).toList(), concat(union.variables(), values.values())),
         values);
+  }
+
+  private Bound bindRecursive(Rel.Recursive recursive) {
+    rounds.put(recursive.round(), recursive.variables().size());
+    Map<Variable, Variable> values = fresh();
+    return new Bound(
+        new Rel.Recursive(bindBranch(recursive.start()), bindBranch(recursive.step()),
+            concat(recursive.variables(), values.values()), recursive.round(), recursive.distinct()),
+        values);
+  }
+
+  private Query bindBranch(Query branch) {
+    Bound bound = bind(branch.rel());
+    return new Query(
+        bound.rel(),
+        concat(branch.outputs(), domain.outer()).stream().map(output -> Terms.substitute(output, bound.values())).toList());
+  }
+
+  /** The rows stay shared, and are computed for all the outer values at once. */
+  private Bound bindShared(Rel.Shared reader) {
+    List<Object> rows = List.of(reader.query(), reader.arguments());
+    if (!boundShared.containsKey(rows)) {
+      Bound bound = bind(Sharing.rowsOf(reader));
+      boundShared.put(rows, new Bound(Sharing.read(bound.rel()), bound.values()));
+    }
+    Bound bound = requireNonNull(boundShared.get(rows));
+    Rel.Shared first = (Rel.Shared) bound.rel();
+    Map<Variable, Variable> values = fresh();
+    return new Bound(
+        new Rel.Shared(first.query(), concat(reader.variables(), values.values()),
+            concat(reader.columns(), bound.values().values()), first.arguments()),
+        values);
+  }
+
+  private static <T> List<T> concat(List<T> first, Collection<? extends T> second) {
+    return ImmutableList.<T>builder().addAll(first).addAll(second).build();
   }
 
   private Map<Variable, Variable> fresh() {
@@ -243,11 +278,9 @@ public final class DomainJoin {
     return values;
   }
 
-  private static List<Term> same(Map<Variable, Variable> left, Map<Variable, Variable> right) {
+  private List<Term> same(Map<Variable, Variable> left, Map<Variable, Variable> right) {
     List<Term> conditions = new ArrayList<>();
-    left.forEach(
-        (outer, value) ->
-            conditions.add(Logic.notDistinct(value, requireNonNull(right.get(outer)))));
+    domain.keys().forEach(key -> conditions.add(Logic.notDistinct(requireNonNull(left.get(key)), requireNonNull(right.get(key)))));
     return conditions;
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.planner.algebra.Sharing;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -14,7 +16,6 @@ import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.algebra.Ties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -132,7 +133,7 @@ public final class SubqueriesToJoins {
       return Optional.empty();
     }
     return Optional.of(ofNode(new Rel.Filter(join.left(), conjunct)))
-        .filter(Ties::isRepeatable)
+        .filter(Sharing::canCopy)
         .filter(left -> !Rels.needsItsGuard(left))
         .map(left -> Rels.rejoin(join, left, join.right()));
   }
@@ -149,7 +150,7 @@ public final class SubqueriesToJoins {
                 node ->
                     node instanceof Rel.Filter
                         || Rels.terms(node).stream().noneMatch(Terms::hasCalls))
-        && Ties.isRepeatable(any.query())
+        && Sharing.canCopy(any.query())
         && !Terms.isVolatile(any.value());
   }
 

@@ -4,14 +4,11 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.sql.CatalogView;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
  * What names other than columns mean at some place in a statement.
  *
- * @param repeatable whether this part is evaluated more than once and must give the same rows each
- *     time, so that ties may not be left to chance
  * @param stored whether this is the text of a view, a default or a catalog function
  */
 record Environment(
@@ -20,31 +17,28 @@ record Environment(
     Findings findings,
     Parameters parameters,
     Map<String, Supplier<Output>> commonTables,
-    boolean repeatable,
+    
     boolean stored) {
 
   static Environment start(
       CatalogView catalog,
       StatementContext context,
-      Parameters parameters,
-      Set<String> unsteadyCtes) {
-    Findings findings = new Findings(unsteadyCtes);
+      Parameters parameters) {
+    Findings findings = new Findings();
     Typing typing = new Typing(context, parameters, findings);
-    return new Environment(catalog, typing, findings, parameters, Map.of(), false, false);
+    return new Environment(catalog, typing, findings, parameters, Map.of(), false);
   }
 
   Environment with(String name, Supplier<Output> table) {
     Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
     tables.put(name, table);
-    return new Environment(catalog, typing, findings, parameters, tables, repeatable, stored);
+    return new Environment(catalog, typing, findings, parameters, tables,  stored);
   }
 
-  Environment madeRepeatable() {
-    return new Environment(catalog, typing, findings, parameters, commonTables, true, stored);
-  }
+  
 
   /** Stored text sees nothing of the statement that uses it. */
   Environment forStoredText(CatalogView itsCatalog, Parameters itsParameters) {
-    return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(), repeatable, true);
+    return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(),  true);
   }
 }

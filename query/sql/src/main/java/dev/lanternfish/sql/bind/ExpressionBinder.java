@@ -62,7 +62,7 @@ final class ExpressionBinder {
       case Expression.Exists exists -> Terms.exists(QueryBinder.typed(exists.query(), scope).rel());
       case Expression.ScalarQuery scalar -> subquery(Term.Subquery.Kind.SCALAR, scalar.query());
       case Expression.ArrayQuery array -> subquery(Term.Subquery.Kind.ARRAY, array.query());
-      case Expression.QueryColumn column -> queryColumn(column);
+      case Expression.QueryColumn _ -> throw new IllegalStateException("a column of a subquery outside SET");
       case Expression.ArrayOf array -> array(array);
       case Expression.Case choice ->
           scope
@@ -121,23 +121,7 @@ final class ExpressionBinder {
         kind, output.rel(), kind == Term.Subquery.Kind.ARRAY ? element(value) : value);
   }
 
-  /** Each column has its own copy of the query, so all the copies must find the same row. */
-  private Term queryColumn(Expression.QueryColumn column) {
-    Findings findings = scope.findings();
-    int volatileBefore = findings.volatileCalls();
-    Output output =
-        QueryBinder.typed(column.query(), scope.with(scope.environment().madeRepeatable()));
-    if (findings.volatileCalls() > volatileBefore) {
-      throw SqlException.unsupported(
-          "assigning several columns from a subquery with a volatile function or a model above temperature 0");
-    }
-    if (output.fields().size() != column.width()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
-    }
-    return new Term.Subquery(
-        Term.Subquery.Kind.SCALAR, output.rel(), output.values().get(column.index()));
-  }
+  
 
   private Term array(Expression.ArrayOf array) {
     if (array.elements().isEmpty()) {

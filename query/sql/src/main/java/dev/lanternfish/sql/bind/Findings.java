@@ -7,7 +7,6 @@ import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,20 +19,14 @@ final class Findings {
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Map<Term, Integer> samples = new HashMap<>();
-  private final Set<String> unsteadyCtes;
+  
   private final TimeLiterals timeLiterals = new TimeLiterals();
   private boolean expandsArrays;
   private int depth;
   private int deepest;
   private long terms;
   private int sources;
-  private int volatileCalls;
-  private int outerReads;
-  private int arbitraryChoices;
-
-  Findings(Set<String> unsteadyCtes) {
-    this.unsteadyCtes = new HashSet<>(unsteadyCtes);
-  }
+  
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
@@ -77,9 +70,7 @@ final class Findings {
     StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
   }
 
-  int sources() {
-    return sources;
-  }
+  
 
   void noteArrayExpansion() {
     expandsArrays = true;
@@ -123,36 +114,5 @@ final class Findings {
     return samples.merge(call, 1, Integer::sum);
   }
 
-  /** Notes that a query reads a column of a query around it. */
-  void noteOuterRead() {
-    outerReads++;
-  }
-
-  int outerReads() {
-    return outerReads;
-  }
-
-  void noteVolatileCall() {
-    volatileCalls++;
-  }
-
-  int volatileCalls() {
-    return volatileCalls;
-  }
-
-  /**
-   * Notes a LIMIT, a DISTINCT ON or a window function, whose result may depend on how ties fall.
-   */
-  void noteArbitraryChoice() {
-    arbitraryChoices++;
-  }
-
-  int arbitraryChoices() {
-    return arbitraryChoices;
-  }
-
-  /** The names of the CTEs that are read twice and make an arbitrary choice. */
-  Set<String> unsteadyCtes() {
-    return unsteadyCtes;
-  }
+  
 }

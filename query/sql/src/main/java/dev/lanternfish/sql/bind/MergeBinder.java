@@ -1,204 +1,122 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.core.SqlState;
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Change.MergeClause;
+import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 
-/**
- * MERGE, as a union of two parts. Matched rows are rewritten file by file. Source rows to insert
- * are found against the whole table, since their match may lie in a file that does not change.
- */
+/** MERGE: each source row is joined to the target rows that it matches, and picks a clause. */
 final class MergeBinder {
   private static final Term NO_ACTION = Terms.integer(0);
 
   private final Target target;
   private final StoredRows rows;
   private final Source source;
-  private final Term on;
-  private final List<MergeClause> clauses;
-  private final Scope scope;
+  private final Scope both;
+  private final Scope sourceAlone;
 
-  /** The number, from 1, of the clause that changes a row, or 0. */
-  private final Assignment action;
+  /** The number, from 1, of the clause that a row takes, or 0. */
+  private final Variable action = new Variable("action", SqlType.INTEGER);
 
-  /** One part, with its own copy of the target and the source. */
-  private MergeBinder(Change.Merge merge, Scope outer, boolean matched) {
-    Findings findings = outer.findings();
+  private int actions;
 
-    this.target = Target.of(merge, outer.environment());
-    this.rows = StoredRows.scan(target, merge);
-    this.source =
-        StoredRows.repeatably(findings, () -> new FromBinder(outer).bind(List.of(merge.source())));
-    Scope both = outer.inner(rows.source().with(source, rows.all()), Clause.JOIN);
-    this.on = StoredRows.repeatably(findings, () -> both.condition(merge.on(), "JOIN/ON"));
-    this.clauses = matched ? merge.matched() : merge.notMatched();
-    this.scope = matched ? both : outer.inner(source, Clause.JOIN);
-    this.action = Assignment.of("action", StoredRows.repeatably(findings, this::chooseAction));
+  /** For each column, pairs of a condition on the action and the new value. */
+  private final List<List<Term>> branches;
+
+  private final List<Term> deletes = new ArrayList<>();
+  private final List<UnaryOperator<Rel>> subqueries = new ArrayList<>();
+
+  private MergeBinder(Change.Merge merge, Scope outer) {
+    target = Target.of(merge, outer.environment());
+    rows = StoredRows.scan(target, merge.target().alias());
+    source = new FromBinder(outer).bind(List.of(merge.source()));
+    both = outer.inner(rows.source().with(source, rows.all()), Clause.JOIN);
+    sourceAlone = outer.inner(source, Clause.JOIN);
+    branches = target.columns().stream().<List<Term>>map(_ -> new ArrayList<>()).toList();
   }
-
-  /** The queries of one part, shaped as in {@link BoundStatement.Rewrite}. */
-  private record Part(Query changes, Function<List<String>, Query> contents) {}
 
   static BoundStatement bind(Change.Merge merge, Scope root) {
-    Scope outer = CommonTable.define(merge.with(), root.with(root.environment().madeRepeatable()));
-    List<Part> parts = new ArrayList<>();
-    if (!merge.matched().isEmpty()) {
-      parts.add(new MergeBinder(merge, outer, true).matchedPart());
-    }
-    if (!merge.notMatched().isEmpty()) {
-      parts.add(new MergeBinder(merge, outer, false).insertedPart());
-    }
-    return new BoundStatement.Rewrite(
-        Target.of(merge, outer.environment()).table(),
-        union(parts.stream().map(Part::changes).toList()),
-        files -> union(parts.stream().map(part -> part.contents().apply(files)).toList()));
+    return new MergeBinder(merge, CommonTable.define(merge.with(), root)).bind(merge);
   }
 
-  private static Query union(List<Query> queries) {
-    if (queries.size() == 1) {
-      return queries.getFirst();
-    }
-    List<Variable> variables =
-        queries.getFirst().outputs().stream()
-            .map(output -> new Variable("merged", output.type()))
-            .toList();
-    return new Query(
-        new Rel.SetOperation(Rel.SetKind.UNION_ALL, queries, variables), List.copyOf(variables));
-  }
-
-  private Term chooseAction() {
-    List<Term> branches = new ArrayList<>();
-    for (int i = 0; i < clauses.size(); i++) {
-      branches.add(Terms.holds(scope.condition(clauses.get(i).condition(), "WHEN")));
-      branches.add(
-          clauses.get(i).action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(i + 1));
-    }
-    return Terms.choose(branches, NO_ACTION);
-  }
-
-  private Term isAction(int clause) {
-    return Terms.compare("=", action.variable(), Terms.integer(clause + 1));
-  }
-
-  private Rel acting(Rel input) {
-    return new Rel.Filter(
-        new Rel.Compute(input, List.of(action)), Terms.compare("<>", action.variable(), NO_ACTION));
-  }
-
-  private Part insertedPart() {
-    List<List<Term>> branches = emptyBranches();
-    for (int i = 0; i < clauses.size(); i++) {
-      if (clauses.get(i).action()
-          instanceof Change.InsertRow(List<String> names, List<Expression> written)) {
-        target.check(Privilege.INSERT);
-        List<ColumnDefinition> columns = target.inserted(names, written.size());
-        Scope inValues = scope.in(Clause.VALUES);
-        List<Term> row =
-            target.row(
-                columns,
-                IntStream.range(0, written.size())
-                    .mapToObj(at -> target.value(columns.get(at), written.get(at), inValues))
-                    .toList());
-        for (int column = 0; column < row.size(); column++) {
-          branches.get(column).addAll(List.of(isAction(i), row.get(column)));
-        }
-      }
-    }
+  private BoundStatement bind(Change.Merge merge) {
+    Term on = both.condition(merge.on(), "JOIN/ON");
+    Term ifMatched = chooseAction(merge.matched(), both);
+    Term ifNot = chooseAction(merge.notMatched(), sourceAlone);
     rows.checkReadable();
-    Rel inserted =
-        acting(
-            new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on)))));
-    List<Term> values =
-        choose(
-            branches,
-            target.columns().stream().map(column -> Terms.nullOf(column.type())).toList());
-    return new Part(
-        StoredRows.countByFile(inserted, Terms.text(null)), _ -> new Query(inserted, values));
+
+    List<Term> place = List.of(rows.file(), rows.position());
+    List<Term> oldRow = rows.values();
+    Rel pairs;
+    Term chosen;
+    if (ifMatched.equals(NO_ACTION)) {
+      pairs = new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on))));
+      chosen = ifNot;
+      place = nulls(place);
+      oldRow = nulls(oldRow);
+    } else if (ifNot.equals(NO_ACTION)) {
+      pairs = new Rel.Join(JoinKind.INNER, source.rel(), rows.all(), on);
+      chosen = ifMatched;
+    } else {
+      pairs = new Rel.Join(JoinKind.LEFT, source.rel(), rows.all(), on);
+      chosen = Terms.choose(List.of(Terms.isNull(rows.file()), ifNot), ifMatched);
+    }
+    Rel acting = new Rel.Filter(new Rel.Compute(pairs, List.of(new Assignment(action, chosen))), Terms.compare("<>", action, NO_ACTION));
+    for (UnaryOperator<Rel> join : subqueries) {
+      acting = join.apply(acting);
+    }
+    List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
+    return ChangedRows.rewrite(target, acting, place, Terms.or(deletes), newRow, true);
   }
 
-  private Part matchedPart() {
-    List<List<Term>> branches = emptyBranches();
-    List<Term> deleted = new ArrayList<>();
-    for (int i = 0; i < clauses.size(); i++) {
-      Term applies = isAction(i);
-      if (clauses.get(i).action() instanceof Change.UpdateRow update) {
+  private static List<Term> nulls(List<Term> terms) {
+    return Terms.types(terms).stream().map(Terms::nullOf).toList();
+  }
+
+  /** The action of the first clause whose condition holds. */
+  private Term chooseAction(List<MergeClause> clauses, Scope scope) {
+    List<Term> choices = new ArrayList<>();
+    for (MergeClause clause : clauses) {
+      Term number = clause.action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(++actions);
+      choices.addAll(List.of(Terms.holds(scope.condition(clause.condition(), "WHEN")), number));
+      bindAction(clause.action(), Terms.compare("=", action, number), scope);
+    }
+    return clauses.stream().allMatch(clause -> clause.action() instanceof Change.DoNothing) ? NO_ACTION : Terms.choose(choices, NO_ACTION);
+  }
+
+  private void bindAction(Change.MergeAction written, Term applies, Scope scope) {
+    switch (written) {
+      case Change.UpdateRow update -> {
         target.check(Privilege.UPDATE);
-        target
-            .assignments(update.assignments(), scope)
-            .forEach(
-                (column, value) ->
-                    branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
-      } else if (clauses.get(i).action() instanceof Change.DeleteRow) {
-        target.check(Privilege.DELETE);
-        deleted.add(applies);
+        Target.Assignments assigned = target.assignments(update.assignments(), scope);
+        assigned.values().forEach((column, value) -> branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
+        subqueries.add(input -> assigned.over(input, applies));
       }
+      case Change.InsertRow(List<String> names, List<Expression> values) -> {
+        target.check(Privilege.INSERT);
+        List<ColumnDefinition> columns = target.inserted(names, values.size());
+        Scope inValues = scope.in(Clause.VALUES);
+        List<Term> row = target.row(columns,
+            Streams.zip(columns.stream(), values.stream(), (column, value) -> target.value(column, value, inValues)).toList());
+        Streams.forEachPair(branches.stream(), row.stream(), (branch, value) -> branch.addAll(List.of(applies, value)));
+      }
+      case Change.DeleteRow _ -> {
+        target.check(Privilege.DELETE);
+        deletes.add(applies);
+      }
+      case Change.DoNothing _ -> {}
     }
-    rows.checkReadable();
-    Rel changed = acting(new Rel.Join(JoinKind.INNER, rows.all(), source.rel(), on));
-    List<Term> values = choose(branches, rows.values());
-    return new Part(
-        StoredRows.countByFile(changed, rows.file()),
-        files -> new Query(survivors(files, Terms.or(deleted)), values));
-  }
-
-  /**
-   * Each row of the files once, beside the one source row that changes it, unless that deletes it.
-   */
-  private Rel survivors(List<String> files, Term deleted) {
-    Variable number = new Variable("row", SqlType.BIGINT);
-    Assignment matched = Assignment.of("matched", Terms.TRUE);
-    Rel rel =
-        new Rel.Join(
-            JoinKind.LEFT,
-            rows.numberedInFiles(files, number),
-            new Rel.Compute(source.rel(), List.of(matched)),
-            on);
-    Term ifMatched = Terms.choose(List.of(matched.variable(), action.value()), NO_ACTION);
-    rel = new Rel.Compute(rel, List.of(new Assignment(action.variable(), ifMatched)));
-
-    // Pairs with an action come first, so a second one of them means a second change.
-    Variable rank = new Variable("match", SqlType.BIGINT);
-    List<Ordering> actingFirst = List.of(new Ordering(action.variable(), true, false));
-    rel =
-        Windows.numbering(
-            rel,
-            "row_number",
-            new Windows.Arrangement(List.of(rows.file(), number), actingFirst),
-            rank);
-    Term twice =
-        Terms.failure(
-            SqlState.CARDINALITY_VIOLATION,
-            "MERGE command cannot affect row a second time",
-            SqlType.BOOLEAN);
-    Term first = Terms.compare("=", rank, Terms.bigint(1));
-    Term acts = Terms.compare("<>", action.variable(), NO_ACTION);
-    return new Rel.Filter(
-        rel, Terms.choose(List.of(first, Terms.not(deleted), acts, twice), Terms.FALSE));
-  }
-
-  private List<List<Term>> emptyBranches() {
-    return target.columns().stream().<List<Term>>map(_ -> new ArrayList<>()).toList();
-  }
-
-  private static List<Term> choose(List<List<Term>> branches, List<Term> otherwise) {
-    return IntStream.range(0, branches.size())
-        .mapToObj(i -> Terms.choose(branches.get(i), otherwise.get(i)))
-        .toList();
   }
 }

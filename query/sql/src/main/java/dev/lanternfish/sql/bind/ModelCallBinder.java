@@ -98,7 +98,7 @@ final class ModelCallBinder {
     if (model.reuseAnswers()) {
       return first;
     }
-    scope.findings().noteVolatileCall();
+    
     return new Term.ModelAnswer(
         function,
         model,

@@ -81,14 +81,14 @@ final class ResultBinder {
     if (!distinctOn.isEmpty()) {
       List<Term> keys = distinctOn.stream().map(values::get).distinct().toList();
       List<Ordering> rest =
-          breakTies(order, values).stream().filter(key -> !keys.contains(key.value())).toList();
+          order.stream().filter(key -> !keys.contains(key.value())).toList();
       rel = Windows.firstOfEach(rel, new Windows.Arrangement(keys, rest));
     }
     List<Field> fields =
         IntStream.range(0, names.size())
             .mapToObj(i -> new Field(names.get(i), values.get(i)))
             .toList();
-    return new Output(limit(rel, order, values), fields);
+    return new Output(limit(rel, order), fields);
   }
 
   /** Replaces the values that rows are compared by with variables. */
@@ -110,15 +110,14 @@ final class ResultBinder {
         : new Rel.Compute(input, assignments);
   }
 
-  private Rel limit(Rel input, List<Ordering> order, List<Term> values) {
-    RowCounts counts = new RowCounts(limits, scope);
+  private Rel limit(Rel input, List<Ordering> order) { RowCounts counts = new RowCounts(limits, scope);
     Rel rel = input;
     if (limits.withTies() && order.isEmpty()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
     }
     if (!counts.areConstant()) {
-      return limitByNumbering(input, order, breakTies(order, values), counts);
+      return limitByNumbering(input, order, counts);
     }
     long offset = counts.offset();
     long count = counts.count();
@@ -131,16 +130,15 @@ final class ResultBinder {
       count = Long.MAX_VALUE;
     }
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
-    List<Ordering> keys = limited ? breakTies(order, values) : order;
-    rel = keys.isEmpty() ? rel : new Rel.Sort(rel, keys);
+    rel = order.isEmpty() ? rel : new Rel.Sort(rel, order);
     return limited ? new Rel.Limit(rel, offset, count) : rel;
   }
 
   private Rel limitByNumbering(
-      Rel input, List<Ordering> order, List<Ordering> keys, RowCounts counts) {
+      Rel input, List<Ordering> order, RowCounts counts) {
     Variable position = new Variable("position", SqlType.BIGINT);
     Rel rel =
-        Windows.numbering(input, "row_number", new Windows.Arrangement(List.of(), keys), position);
+        Windows.numbering(input, "row_number", new Windows.Arrangement(List.of(), order), position);
     Variable rank = position;
     if (limits.withTies()) {
       rank = new Variable("rank", SqlType.BIGINT);
@@ -150,16 +148,5 @@ final class ResultBinder {
         counts.keep(rel, position, rank), List.of(new Ordering(position, false, false)));
   }
 
-  /** The order by which some rows are chosen, made total if they must be chosen alike again. */
-  private List<Ordering> breakTies(List<Ordering> order, List<Term> values) {
-    scope.findings().noteArbitraryChoice();
-    if (!scope.environment().repeatable()) {
-      return order;
-    }
-    List<Term> sorted = order.stream().map(Ordering::value).toList();
-    return Terms.concat(
-        order,
-        typing.tieBreakers(
-            values.stream().flatMap(Terms::inputs).filter(input -> !sorted.contains(input))));
-  }
+  
 }

@@ -39,10 +39,7 @@ record Scope(
     return new Scope(other, outer, source, level, clause);
   }
 
-  /** How often the columns that are visible here have been read so far. */
-  int columnReads() {
-    return level.localReferences() + (outer == null ? 0 : outer.columnReads());
-  }
+  
 
   Typing typing() {
     return environment.typing();
@@ -157,7 +154,7 @@ record Scope(
   private Term read(Field field, Scope owner) {
     for (Scope passed = this; passed != owner; passed = requireNonNull(passed.outer)) {
       passed.level.noteReference(false);
-      findings().noteOuterRead();
+      
     }
     owner.level.noteReference(true);
     Term value = findings().read(field);

@@ -2,7 +2,6 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
@@ -53,16 +52,7 @@ final class SelectBinder {
       rel = new Rel.Filter(rel, overGroups.apply(having));
     }
     Generators generators = level.generators(Clause.SELECT);
-    List<Term> belowWindows =
-        values.stream()
-            .flatMap(Terms::inputs)
-            .filter(
-                input ->
-                    input instanceof Variable
-                        && !level.windows().defines(input)
-                        && !generators.defines(input))
-            .toList();
-    rel = level.windows().apply(rel, overGroups, belowWindows, scope.environment());
+    rel = level.windows().apply(rel, overGroups);
     return result.finish(generators.apply(rel, overGroups), values);
   }
 }

@@ -17,7 +17,6 @@ import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** The binder's entry points, which {@link Binder} documents. */
@@ -31,7 +30,7 @@ public final class StatementBinder {
       List<SqlType> declared) {
     Parameters.Inferred parameters = new Parameters.Inferred(declared);
     BoundStatement bound =
-        bind(statement, Environment.start(catalog, context, parameters, Set.of()));
+        bind(statement, Environment.start(catalog, context, parameters));
     boolean hasRows = statement instanceof DataStatement.Query;
     return new Description(
         parameters.types(), hasRows ? ((BoundStatement.Rows) bound).columns() : List.of());
@@ -42,14 +41,7 @@ public final class StatementBinder {
       StatementContext context,
       DataStatement statement,
       List<Expr.Constant> values) {
-    Parameters parameters = new Parameters.Given(values);
-    Environment first = Environment.start(catalog, context, parameters, Set.of());
-    BoundStatement bound = bind(statement, first);
-    // Only now is it known which CTEs are read twice and must give the same rows each time.
-    Set<String> unsteady = first.findings().unsteadyCtes();
-    return unsteady.isEmpty()
-        ? bound
-        : bind(statement, Environment.start(catalog, context, parameters, unsteady));
+    return bind(statement, Environment.start(catalog, context, new Parameters.Given(values)));
   }
 
   public static BoundStatement.Append bindLoad(
@@ -88,7 +80,7 @@ public final class StatementBinder {
   }
 
   private static Environment plain(CatalogView catalog, StatementContext context) {
-    return Environment.start(catalog, context, Parameters.NONE, Set.of());
+    return Environment.start(catalog, context, Parameters.NONE);
   }
 
   private static BoundStatement bind(DataStatement statement, Environment environment) {

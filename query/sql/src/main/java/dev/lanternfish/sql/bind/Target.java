@@ -1,5 +1,8 @@
 package dev.lanternfish.sql.bind;
 
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.logical.Rel;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.CastContext;
@@ -98,22 +101,48 @@ record Target(Environment environment, Relation.Table table) {
     return row;
   }
 
-  /** The new values of an UPDATE's columns. */
-  Map<ColumnDefinition, Term> assignments(List<Change.SetClause> clauses, Scope scope) {
+  /**
+   * The new values of an UPDATE's columns.
+   *
+   * @param subqueries those that give several columns at once
+   */
+  record Assignments(Map<ColumnDefinition, Term> values, List<Rel> subqueries) {
+    /** The rows with the subqueries' variables, where the condition holds. */
+    Rel over(Rel rows, Term condition) {
+      Rel joined = rows;
+      for (Rel subquery : subqueries) {
+        joined = new Rel.Join(JoinKind.SINGLE, joined, subquery, Terms.coalesce(List.of(condition, Terms.FALSE)));
+      }
+      return joined;
+    }
+  }
+
+  Assignments assignments(List<Change.SetClause> clauses, Scope outer) {
+    Scope scope = outer.in(Clause.ASSIGNMENT);
     Map<ColumnDefinition, Term> values = new HashMap<>();
+    List<Output> subqueries = new ArrayList<>();
     for (Change.SetClause clause : clauses) {
       ColumnDefinition column = column(clause.column());
-      if (values.put(
-              column, checked(column, value(column, clause.value(), scope.in(Clause.ASSIGNMENT))))
-          != null) {
+      Term value;
+      if (clause.value() instanceof Expression.QueryColumn part) {
+        if (part.index() == 0) {
+          subqueries.add(QueryBinder.typed(part.query(), scope).computed());
+        }
+        if (subqueries.getLast().fields().size() != part.width()) {
+          throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        value = assign(environment, column, subqueries.getLast().values().get(part.index()));
+      } else {
+        value = value(column, clause.value(), scope);
+      }
+      if (values.put(column, checked(column, value)) != null) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
     }
-    return values;
-  }
+    return new Assignments(values, subqueries.stream().map(Output::rel).toList()); }
 
-  private Term checked(ColumnDefinition column, Term value) {
+ private Term checked(ColumnDefinition column, Term value) {
     if (!column.notNull()) {
       return value;
     }

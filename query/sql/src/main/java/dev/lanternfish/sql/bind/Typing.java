@@ -10,7 +10,6 @@ import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
-import dev.lanternfish.expr.library.Iteration;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -18,7 +17,6 @@ import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Casts, overloads and constants, for terms. The rules themselves are the evaluator's. */
@@ -101,11 +99,7 @@ final class Typing {
   }
 
   Signature resolve(String function, List<Term> arguments) {
-    Signature signature = Functions.resolve(function, Terms.types(arguments));
-    if (signature.isVolatile()) {
-      findings.noteVolatileCall();
-    }
-    return signature;
+    return Functions.resolve(function, Terms.types(arguments));
   }
 
   /** Whether the term calls a function such as {@code random()}. */
@@ -122,9 +116,7 @@ final class Typing {
   }
 
   Rel.Generator generator(String function, List<Term> arguments) {
-    if (function.equals(Iteration.FUNCTION)) {
-      throw CallBinder.undefined(function, arguments);
-    }
+    
     Signature signature = resolve(function, arguments);
     return new Rel.Generator(
         function,
@@ -145,15 +137,7 @@ final class Typing {
     return key;
   }
 
-  /** An order in which rows tie only if the terms are equal for them. */
-  List<Ordering> tieBreakers(Stream<Term> inputs) {
-    return inputs
-        .filter(input -> !Terms.isUntyped(input))
-        .distinct()
-        .map(input -> isOrderable(input) ? input : cast(input, SqlType.TEXT, CastContext.EXPLICIT))
-        .map(input -> new Ordering(input, false, false))
-        .toList();
-  }
+  
 
   private static boolean isOrderable(Term term) {
     return dev.lanternfish.expr.key.Ordering.isOrderable(term.type());

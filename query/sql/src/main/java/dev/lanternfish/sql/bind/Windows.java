@@ -1,7 +1,6 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -13,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The window function calls of one SELECT. */
@@ -26,11 +24,7 @@ final class Windows {
       String function,
       List<Term> arguments,
       @Nullable Term filter,
-      Rel.Frame frame) {
-    boolean dependsOnTies() {
-      return Functions.goesByPosition(function) || frame.unit() == Window.Unit.ROWS;
-    }
-  }
+      Rel.Frame frame) {}
 
   private final Map<Call, Variable> calls = new LinkedHashMap<>();
 
@@ -47,10 +41,9 @@ final class Windows {
    * Adds the calls' variables to the input.
    *
    * @param overGroups rewrites a term for the input, which may be grouped
-   * @param results the variables that the query's result is computed from
    */
   Rel apply(
-      Rel input, UnaryOperator<Term> overGroups, List<Term> results, Environment environment) {
+      Rel input, UnaryOperator<Term> overGroups) {
     Map<Arrangement, List<Rel.WindowValue>> steps = new LinkedHashMap<>();
     calls.forEach(
         (call, variable) -> {
@@ -60,11 +53,7 @@ final class Windows {
             orderBy.add(
                 new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
           }
-          environment.findings().noteArbitraryChoice();
-          if (call.dependsOnTies() && environment.repeatable()) {
-            Stream<Term> inputs = Terms.concat(results, arguments).stream().flatMap(Terms::inputs);
-            orderBy.addAll(environment.typing().tieBreakers(inputs));
-          }
+          
           Rel.Frame frame = call.frame();
           steps
               .computeIfAbsent(

@@ -1,5 +1,13 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Transaction;
+import java.util.Collections;
+import java.util.Optional;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.engine.ddl.RelationCommands;
@@ -22,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that write rows, and stages their files in the transaction. */
 public final class Writes {
+  /** No schema can have this name. */
+  private static final String SCRATCH_SCHEMA = "";
+
   private final Scope scope;
   private final Queries queries;
 
@@ -64,35 +75,25 @@ public final class Writes {
     if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
       create(create, (BoundStatement.Rows) bound);
     }
-    plans(bound);
+    plan(bound);
   }
 
   /** The plan with its estimates, for which it reads samples of the tables. */
   List<String> explain(BoundStatement statement) {
-    List<PlannedQuery> plans = plans(statement);
-    if (!(statement instanceof BoundStatement.Rewrite)) {
-      return plans.getFirst().explain();
-    }
-    List<String> lines = new ArrayList<>(List.of("Find the files that change:"));
-    lines.addAll(plans.getFirst().explain());
-    lines.add("Write them anew (estimated as if all do):");
-    lines.addAll(plans.getLast().explain());
-    return lines;
+    return plan(statement).explain();
   }
 
-  /** The queries that the statement would run, in order. */
-  private List<PlannedQuery> plans(BoundStatement statement) {
+  /** The query that makes the statement's calls. */
+  private PlannedQuery plan(BoundStatement statement) {
     return switch (statement) {
-      case BoundStatement.Rows bound -> List.of(plan(bound.query(), null));
-      case BoundStatement.Append bound ->
-          List.of(plan(bound.query(), table(bound.table()).writeTarget()));
-      case BoundStatement.Rewrite bound -> {
-        Table table = table(bound.table());
-        yield List.of(
-            plan(bound.changes(), null),
-            plan(bound.contents().apply(table.files()), table.writeTarget()));
-      }
+      case BoundStatement.Rows bound -> plan(bound.query(), null);
+      case BoundStatement.Append bound -> plan(bound.query(), table(bound.table()).writeTarget());
+      case BoundStatement.Rewrite bound -> plan(bound.changes(), new WriteTarget(changesOf(bound), bound.columns(), ""));
     };
+  }
+
+  private static String changesOf(BoundStatement.Rewrite bound) {
+    return "the changes of " + bound.table().name().name();
   }
 
   private PlannedQuery plan(Query query, @Nullable WriteTarget target) {
@@ -120,19 +121,43 @@ public final class Writes {
 
   private long rewrite(BoundStatement.Rewrite bound) {
     Table table = table(bound.table());
+    BoundStatement.StoredChanges changes = storeChanges(bound).map(bound.stored()).orElse(null);
+    if (changes == null) {
+      return 0;
+    }
     List<String> files = new ArrayList<>();
-    long rows = 0;
-    for (var change : queries.collect(bound.changes())) {
-      if (change.get(0) instanceof String file) {
+    long changed = 0;
+    long inserted = 0;
+    for (var count : queries.collect(changes.countByFile())) {
+      long rows = (Long) requireNonNull(count.get(1));
+      if (count.get(0) instanceof String file) {
         files.add(file);
+        changed += rows;
+      } else {
+        inserted = rows;
       }
-      rows += (Long) requireNonNull(change.get(1));
     }
-    if (rows > 0) {
-      List<WrittenFile> written = queries.write(bound.contents().apply(files), table, Map.of());
-      scope.transaction().changeTables().replace(table.name(), files, written);
+    Collections.sort(files);
+    List<WrittenFile> written = new ArrayList<>();
+    for (Query part : changes.contents(files, changed, inserted)) {
+      written.addAll(queries.write(part, table, Map.of()));
     }
-    return rows;
+    scope.transaction().changeTables().replace(table.name(), files, written);
+    return changed + inserted;
+  }
+
+  /**
+   * Runs the change into a table that is then rolled back. Its files can be read until the
+   * transaction ends. Empty if no row changes.
+   */
+  private Optional<ScanSource> storeChanges(BoundStatement.Rewrite bound) {
+    Work.Mark before = scope.transaction().mark();
+    Transaction staged = scope.transaction().changeTables();
+    TableName name = new TableName(SCRATCH_SCHEMA, changesOf(bound));
+    long rows = append(staged.create(name, TableColumn.of(bound.columns()), Map.of()), bound.changes(), Map.of());
+    ScanSource source = staged.table(name).orElseThrow().source();
+    scope.transaction().rollbackTo(before);
+    return rows == 0 ? Optional.empty() : Optional.of(source);
   }
 
   private boolean skips(DataStatement.CreateTableAs create) {

@@ -1,12 +1,9 @@
-package dev.lanternfish.planner.calls;
+package dev.lanternfish.planner.algebra;
 
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.Terms;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,51 +17,64 @@ import java.util.stream.Stream;
  * @param values variables that {@code rel} does not define yet, with the terms that would
  * @param predicates model predicates that its rows have yet to pass
  */
-record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
-  static Deferred of(Rel rel) {
+public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
+  public static Deferred of(Rel rel) {
     return new Deferred(rel, Map.of(), List.of());
   }
 
-  Deferred over(Rel newRel) {
+  public Deferred over(Rel newRel) {
     return new Deferred(newRel, values, predicates);
   }
 
-  Deferred plus(Map<Variable, Term> moreValues, List<Term> morePredicates) {
+  public Deferred plus(Map<Variable, Term> moreValues, List<Term> morePredicates) {
     Map<Variable, Term> all = new LinkedHashMap<>(values);
     all.putAll(moreValues);
     return new Deferred(
         rel, all, Stream.concat(predicates.stream(), morePredicates.stream()).toList());
   }
 
-  Term inline(Term term) {
+  public Term inline(Term term) {
     return Terms.substitute(term, values);
   }
 
   /** Whether to defer a value: it calls a model, or it can fail and a predicate may guard it. */
-  boolean mustWait(Term value) {
+  public boolean mustWait(Term value) {
     return Terms.hasCalls(value) || (Terms.needsItsGuard(value) && !predicates.isEmpty());
   }
 
+  /** Computes the cheap ones of these values here, and defers the rest. */
+  public Deferred with(List<Assignment> assignments) {
+    Map<Variable, Term> later = Terms.definitions(assignments);
+    later.values().removeIf(value -> !mustWait(value));
+    List<Assignment> now = assignments.stream().filter(one -> !later.containsKey(one.variable())).toList();
+    return over(Rels.compute(rel, now)).plus(later, List.of());
+  }
+
+  /** Becomes the input of a node, above which all that is deferred can still be done. */
+  public Deferred under(Rel node) {
+    return over(Rels.withInput(node, rel));
+  }
+
   /** Tests the cheap parts of a condition here, and defers the rest. */
-  Deferred where(Term condition) {
+  public Deferred where(Term condition) {
     CostlyConditions conditions = CostlyConditions.of(condition);
     return over(Rels.filter(rel, conditions.cheap())).plus(Map.of(), conditions.costly());
   }
 
   /** Tests the predicates here. */
-  Deferred filtered() {
+  public Deferred filtered() {
     return new Deferred(Rels.filter(rel, predicates), values, List.of());
   }
 
   /** Computes these terms here, for the rows that pass the predicates. */
-  Deferred computing(List<Assignment> assignments) {
+  public Deferred computing(List<Assignment> assignments) {
     return assignments.isEmpty()
         ? this
         : filtered().over(new Rel.Compute(filtered().rel, assignments));
   }
 
   /** Stops deferring the variables that pass the test. */
-  Deferred defining(Predicate<Assignment> test) {
+  public Deferred defining(Predicate<Assignment> test) {
     List<Assignment> now =
         values.entrySet().stream()
             .map(value -> new Assignment(value.getKey(), value.getValue()))
@@ -79,13 +89,13 @@ record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
    * Ready for {@link #inline} of these terms: what they use and must not be copied is computed
    * here.
    */
-  Deferred readyFor(List<Term> terms) {
+  public Deferred readyFor(List<Term> terms) {
     Set<Variable> used = Terms.variables(terms);
     return defining(value -> used.contains(value.variable()) && !Terms.canInline(value.value()));
   }
 
   /** Ready for a node that repeats rows. The copies of a row must share one sample. */
-  Deferred readyToRepeat() {
+  public Deferred readyToRepeat() {
     Deferred defined = defining(value -> !Terms.canInline(value.value()));
     return predicates.stream().anyMatch(Terms::isVolatile) ? defined.filtered() : defined;
   }
@@ -93,7 +103,7 @@ record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicates) {
   /**
    * Ready for an outer join to pad it with NULLs, in which rows the deferred values are NULL too.
    */
-  Deferred readyToPad() {
+  public Deferred readyToPad() {
     if (values.isEmpty()) {
       return this;
     }

@@ -1,0 +1,165 @@
+package dev.lanternfish.planner.algebra;
+
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.aggregate.AggregateFunction;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.Window;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Makes a relation safe to read more than once. Scans, filters and joins give the same rows on each
+ * run, so each reader keeps its own copy, which it can filter and stop. Anything else is computed
+ * once and shared. Model calls move above the shared rows, so that each reader pays only for the
+ * rows that it needs.
+ *
+ * <pre>
+ * Filter id > 5                    Filter id > 5
+ *   Limit 100                        Compute s := ai_summarize(body)
+ *     Compute s := ai_summarize(body)  Shared (id, body): Limit 100
+ *       Scan                                                Scan
+ * </pre>
+ */
+public final class Sharing {
+  /** Copies of copies double, so a larger relation is shared whole. */
+  private static final int MAX_COPIED_NODES = 200;
+
+  private final Set<Variable> outer;
+
+  private Sharing(Set<Variable> outer) {
+    this.outer = outer;
+  }
+
+  /** The same rows in the same variables, such that all copies of the result agree. */
+  public static Rel rereadable(Rel rel) {
+    Rel result = new Sharing(Rels.free(rel)).share(rel);
+    return isSmall(result) ? result : hold(rel);
+  }
+
+  /** Whether a second run is cheap to plan and sure to give the same rows. */
+  public static boolean canCopy(Rel rel) {
+    return isSmall(rel) && Rels.allNodes(rel).stream().allMatch(Sharing::isDetermined);
+  }
+
+  public static boolean isSmall(Rel rel) {
+    return Rels.allNodes(rel).size() <= MAX_COPIED_NODES;
+  }
+
+  /** Whether a node's rows follow from those of its inputs, in whatever order they come. */
+  public static boolean isDetermined(Rel node) {
+    return Rels.terms(node).stream().noneMatch(Terms::isVolatile)
+        && Rels.subqueries(node).stream()
+            .noneMatch(subquery -> subquery.kind() == Term.Subquery.Kind.ARRAY || Terms.isVolatile(subquery.value()))
+        && switch (node) {
+          case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Filter _, Rel.Compute _, Rel.Join _, Rel.Sort _,
+              Rel.Expand _, Rel.Generate _, Rel.Calls _ -> true;
+          case Rel.Limit _, Rel.FirstPassing _, Rel.Numbered _ -> false;
+          case Rel.SetOperation set -> set.kind() == Rel.SetKind.UNION_ALL || haveOneSpelling(set.variables());
+          case Rel.Recursive recursive -> !recursive.distinct() || haveOneSpelling(recursive.variables());
+          case Rel.Aggregate aggregate ->
+              haveOneSpelling(aggregate.keyValues())
+                  && aggregate.calls().stream().allMatch(call -> ignoresOrder(call.function(), call.arguments()));
+          case Rel.Window window -> window.calls().stream().allMatch(Sharing::isSameForTies);
+        };
+  }
+
+  private static boolean haveOneSpelling(List<? extends Term> keys) {
+    return keys.stream().noneMatch(key -> Equality.hasSpellings(key.type()));
+  }
+
+  private static boolean ignoresOrder(String aggregate, List<Term> arguments) {
+    return Functions.aggregate(aggregate, Terms.types(arguments)).order() == AggregateFunction.RowOrder.IGNORED;
+  }
+
+  private static boolean isSameForTies(Rel.WindowValue call) {
+    return Set.of("rank", "dense_rank", "percent_rank", "cume_dist").contains(call.function())
+        || (Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
+            && call.frame().unit() != Window.Unit.ROWS
+            && ignoresOrder(call.function(), call.arguments()));
+  }
+
+  private Rel share(Rel rel) {
+    boolean laborious = rel instanceof Rel.Aggregate || rel instanceof Rel.Window || rel instanceof Rel.Recursive;
+    // What runs once for each of this node's rows can only be shared along with them.
+    Stream<Rel> parts =
+        Stream.concat(Rels.inputs(rel).stream(), Rels.subqueries(rel).stream().map(Term.Subquery::query));
+    if (!isDetermined(rel)
+        || (laborious && !Rels.hasCalls(rel))
+        || parts.anyMatch(part -> !outer.containsAll(Rels.free(part)) && !canCopy(part))) {
+      return hold(rel);
+    }
+    return Rels.mapTerms(Rels.mapInputs(rel, this::shareIfClosed), this::inSubqueries);
+  }
+
+  private Rel shareIfClosed(Rel part) {
+    return outer.containsAll(Rels.free(part)) ? share(part) : part;
+  }
+
+  private Term inSubqueries(Term term) {
+    return term instanceof Term.Subquery(var kind, Rel query, Term value)
+        ? new Term.Subquery(kind, shareIfClosed(query), inSubqueries(value))
+        : term.mapArguments(this::inSubqueries);
+  }
+
+  private static Rel hold(Rel rel) {
+    Deferred rows = withoutCalls(rel).readyToRepeat();
+    Rel read = rows.over(read(rows.rel())).filtered().defining(_ -> true).rel();
+    return Rels.order(rel).isEmpty() ? read : new Rel.Sort(read, Rels.order(rel));
+  }
+
+  /** A first reader of all of a relation's variables. */
+  public static Rel.Shared read(Rel rel) {
+    List<Variable> columns = List.copyOf(Rels.variables(rel));
+    List<Variable> parameters = List.copyOf(Rels.free(rel));
+    return new Rel.Shared(new SharedQuery(rel, columns, parameters), columns, columns, List.copyOf(parameters));
+  }
+
+  /** The shared rows in terms of this reader's outer variables. */
+  public static Rel rowsOf(Rel.Shared shared) {
+    Map<Variable, Term> arguments = new HashMap<>();
+    Streams.forEachPair(shared.query().parameters().stream(), shared.arguments().stream(), arguments::put);
+    return Rels.rewrite(shared.query().rel(), node -> Rels.substitute(node, arguments));
+  }
+
+  private static Deferred withoutCalls(Rel rel) {
+    if (!Rels.hasCalls(rel)) {
+      return Deferred.of(rel);
+    }
+    Set<Variable> inSubqueries = Terms.variables(Rels.subqueries(rel));
+    if (rel instanceof Rel.Join join && join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT) {
+      Set<Variable> used = Sets.union(Terms.variables(join.condition()), Rels.free(join.right()));
+      Deferred left = inputWithoutCalls(join.left(), used).readyToRepeat();
+      Deferred right = inputWithoutCalls(join.right(), used).readyToRepeat().filtered().readyToPad();
+      return left.over(Rels.rejoin(join, left.rel(), right.rel()))
+          .plus(join.kind().putsOutPairs() ? right.values() : Map.of(), List.of());
+    }
+    if (!(rel instanceof Rel.Unary unary)) {
+      return Deferred.of(rel);
+    }
+    Deferred input = inputWithoutCalls(unary.input(), inSubqueries).readyFor(Rels.terms(unary));
+    return switch (Rels.mapTerms(unary, input::inline)) {
+      case Rel.Compute compute -> input.with(compute.assignments()).defining(one -> Terms.hasSubquery(one.value()));
+      case Rel.Filter filter when !Terms.hasSubquery(filter.condition()) -> input.where(filter.condition());
+      case Rel.Numbered numbered -> input.under(numbered);
+      case Rel.Aggregate aggregate -> Deferred.of(input.filtered().under(aggregate).rel());
+      case Rel.Generate generate -> input.filtered().readyToRepeat().under(generate);
+      case Rel.Expand expand -> input.filtered().readyToRepeat().under(expand);
+      case Rel other -> input.filtered().under(other);
+    };
+  }
+
+  private static Deferred inputWithoutCalls(Rel input, Set<Variable> neededAsTheyAre) {
+    return withoutCalls(input).defining(one -> neededAsTheyAre.contains(one.variable()));
+  }
+}
