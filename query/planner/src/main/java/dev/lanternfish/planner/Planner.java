@@ -1,11 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.rewrite.PruneUnused;
-
-import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.rewrite.ExpandWith;
-import dev.lanternfish.planner.rewrite.NarrowShared;
-
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -16,6 +10,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.AggregateByRow;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
@@ -34,12 +29,15 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
+import dev.lanternfish.planner.rewrite.ExpandWith;
 import dev.lanternfish.planner.rewrite.FoldConstants;
 import dev.lanternfish.planner.rewrite.InlineAliases;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
 import dev.lanternfish.planner.rewrite.LowerValues;
+import dev.lanternfish.planner.rewrite.NarrowShared;
 import dev.lanternfish.planner.rewrite.OrderJoins;
+import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
@@ -94,7 +92,7 @@ public final class Planner {
                 computed.stream().<Term>map(Assignment::variable).toList()));
     List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
     Estimator estimator = new Estimator(environment);
-Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
+    Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
     return finish(rel, outputs, target, readInPart, context, estimator);
   }
 
@@ -177,8 +175,11 @@ Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
         everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
         everywhere(SkipUnjoinedGroups::apply),
         // The calls take their places last, so no other rule can move work above them.
-        rel -> DeferCalls.apply(
-            SharedQueries.rewrite(rel, shared -> DeferCalls.apply(shared, false, estimator)), readInPart, estimator),
+        rel ->
+            DeferCalls.apply(
+                SharedQueries.rewrite(rel, shared -> DeferCalls.apply(shared, false, estimator)),
+                readInPart,
+                estimator),
         everywhere(PushDownFilters::apply),
         prune,
         everywhere(new LiftCalls()::apply),

@@ -9,6 +9,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class ProxySites {
 
   List<ProxySite> find(Rel rel, Set<Integer> limited) {
     Map<Integer, ProxySite> found = new LinkedHashMap<>();
-    for (Rel node : Rels.nodes(rel)) {
+    for (Rel node : SharedQueries.nodes(rel)) {
       if (!(node instanceof Rel.Calls calls)) {
         continue;
       }
@@ -69,6 +70,10 @@ final class ProxySites {
 
   /** The same plan, with a stored proxy's key for each site that is given one. */
   static Rel assign(Rel rel, Map<Integer, String> proxies) {
+    return assignHere(SharedQueries.rewrite(rel, shared -> assignHere(shared, proxies)), proxies);
+  }
+
+  private static Rel assignHere(Rel rel, Map<Integer, String> proxies) {
     return Rels.rewrite(
         rel,
         node ->
@@ -94,7 +99,7 @@ final class ProxySites {
   private static @Nullable String obstacle(
       Rel.Calls calls, Rel.CallStep step, Rel.CallValue call, boolean limited) {
     List<Term> inputs = List.of(call.guard(), call.arguments().getFirst());
-    List<Rel> below = Rels.nodes(calls.input());
+    List<Rel> below = SharedQueries.nodes(calls.input());
     if (!call.site().model().reuseAnswers()) {
       return "the model gives each row its own sample";
     }
@@ -110,7 +115,8 @@ final class ProxySites {
       return "another model call decides its rows";
     }
     if (inputs.stream().anyMatch(Terms::isVolatile)
-        || Rels.anyTerm(calls.input(), Terms::isVolatile)
+        || !Rels.free(calls.input()).isEmpty()
+        || below.stream().flatMap(node -> Rels.terms(node).stream()).anyMatch(Terms::isVolatile)
         || below.stream()
             .anyMatch(
                 node ->
@@ -137,7 +143,7 @@ final class ProxySites {
     return new ProxySite.Eligible(
         call.site(),
         call.arguments().stream().skip(1).map(Term.Literal.class::cast).toList(),
-        Rels.nodes(input).stream()
+        SharedQueries.nodes(input).stream()
             .filter(Rel.Scan.class::isInstance)
             .map(scan -> ((Rel.Scan) scan).source().name())
             .sorted()

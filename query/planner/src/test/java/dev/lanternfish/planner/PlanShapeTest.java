@@ -1,11 +1,10 @@
 package dev.lanternfish.planner;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 import static dev.lanternfish.planner.Quillfield.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -94,14 +93,18 @@ class PlanShapeTest {
 
   @Test
   void outerRowsThatMayDifferAreComputedOnce() {
-    assertThat(explain("SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
+    assertThat(
+            explain(
+                "SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
         .containsOnlyOnce("random()")
         .contains("shared rows 1 again");
   }
 
   @Test
   void aPlainWithQueryIsNotHeld() {
-    assertThat(explain("WITH t AS (TABLE tickets) SELECT 1 FROM t a JOIN t b ON a.id = b.customer WHERE b.team = 3"))
+    assertThat(
+            explain(
+                "WITH t AS (TABLE tickets) SELECT 1 FROM t a JOIN t b ON a.id = b.customer WHERE b.team = 3"))
         .doesNotContain("shared");
   }
 
@@ -118,7 +121,10 @@ class PlanShapeTest {
   void aChainOfWithQueriesThatDoublesIsPlannedInLinearSize() {
     String doubling =
         IntStream.range(1, 40)
-            .mapToObj(i -> ", t%d AS (SELECT a.id FROM t%d a JOIN t%d b USING (id))".formatted(i, i - 1, i - 1))
+            .mapToObj(
+                i ->
+                    ", t%d AS (SELECT a.id FROM t%d a JOIN t%d b USING (id))"
+                        .formatted(i, i - 1, i - 1))
             .collect(Collectors.joining("", "WITH t0 AS (SELECT id FROM tickets)", " TABLE t39"));
     assertThat(explain(doubling).lines()).hasSizeLessThan(5000);
   }

@@ -1,8 +1,7 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.plan.ScanSource;
-
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
@@ -31,7 +30,11 @@ public sealed interface BoundStatement {
    * @param columns those of {@code changes}
    * @param stored takes where those rows were stored
    */
-  record Rewrite(Relation.Table table, Query changes, List<Column> columns, Function<ScanSource, StoredChanges> stored)
+  record Rewrite(
+      Relation.Table table,
+      Query changes,
+      List<Column> columns,
+      Function<ScanSource, StoredChanges> stored)
       implements BoundStatement {}
 
   /** The queries that turn stored changes into files. They call no model. */
@@ -42,7 +45,10 @@ public sealed interface BoundStatement {
      */
     Query countByFile();
 
-    /** The rows that replace those files, in parts to write one by one, shaped as for {@link Append}. */
+    /**
+     * The rows that replace those files, in parts to write one by one, shaped as for {@link
+     * Append}.
+     */
     List<Query> contents(List<String> files, long changed, long inserted);
   }
 }

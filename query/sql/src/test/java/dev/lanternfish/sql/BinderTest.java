@@ -96,7 +96,7 @@ class BinderTest {
 
   @Test
   void refusesStatementsThatGrowExponentially() {
-    
+
     assertFails(
         "SELECT " + "(".repeat(60) + "true" + " BETWEEN false AND true)".repeat(60),
         "54000",
@@ -122,8 +122,6 @@ class BinderTest {
     assertThat(outputs.get(0)).isNotEqualTo(outputs.get(1));
     assertThat(outputs.get(2)).isEqualTo(new Term.ModelError(outputs.get(0)));
   }
-
-  
 
   @Test
   void reportsTheColumnsThatTheQueryItselfUses() {

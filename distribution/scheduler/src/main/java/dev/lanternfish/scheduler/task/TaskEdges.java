@@ -1,10 +1,9 @@
 package dev.lanternfish.scheduler.task;
 
-import com.google.common.collect.Iterables;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
@@ -143,7 +142,9 @@ final class TaskEdges implements OperatorPlanner {
   }
 
   private Pipeline receive(RemoteSource source, TaskPlanner planner) {
-    TaskSpec.Input input = spec.inputs().get(Iterables.indexOf(spec.fragment().remoteSources(), each -> each == source));
+    TaskSpec.Input input =
+        spec.inputs()
+            .get(Iterables.indexOf(spec.fragment().remoteSources(), each -> each == source));
     int drivers = input.gathered() || !source.mergeKeys().isEmpty() ? 1 : planner.drivers();
     Supplier<List<RemoteOutlet>> opened =
         Suppliers.memoize(() -> openOutlets(input, drivers, planner.task()));

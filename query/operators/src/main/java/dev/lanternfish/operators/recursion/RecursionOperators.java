@@ -1,7 +1,5 @@
 package dev.lanternfish.operators.recursion;
 
-import java.util.function.IntFunction;
-
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.DriverPool;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -99,7 +98,8 @@ public final class RecursionOperators implements OperatorPlanner {
       List<Supplier<HeldPages>> given,
       Supplier<Inlet> result) {
     List<Supplier<HeldPages>> parts = new ArrayList<>();
-    IntFunction<Supplier<HeldPages>> inputs = source -> source < 0 ? parts.get(-source - 1) : given.get(source);
+    IntFunction<Supplier<HeldPages>> inputs =
+        source -> source < 0 ? parts.get(-source - 1) : given.get(source);
     OperatorPlanner sources =
         (node, planner) ->
             node instanceof RoundSource source
@@ -109,7 +109,8 @@ public final class RecursionOperators implements OperatorPlanner {
                             .then(
                                 context ->
                                     new ExchangeSource(
-                                        inputs.apply(source.sources().get(context.driver()))
+                                        inputs
+                                            .apply(source.sources().get(context.driver()))
                                             .get()
                                             .open()))))
                 : Optional.empty();

@@ -11,6 +11,8 @@ public record Assignment(Variable variable, Term value) {
 
   /** Each variable with the value at its index. */
   public static List<Assignment> zip(List<Variable> variables, List<? extends Term> values) {
-    return IntStream.range(0, variables.size()).mapToObj(i -> new Assignment(variables.get(i), values.get(i))).toList();
+    return IntStream.range(0, variables.size())
+        .mapToObj(i -> new Assignment(variables.get(i), values.get(i)))
+        .toList();
   }
 }

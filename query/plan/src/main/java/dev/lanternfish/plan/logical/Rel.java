@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relation. Each node keeps the variables of its inputs and may add more, except for {@link Aggregate}, {@link SetOperation} and {@link Recursive}, which put out only their own. Nothing needs projecting away:
- * the planner drops what is unused. Any term may hold model calls and subqueries.
+ * A relation. Each node keeps the variables of its inputs and may add more, except for {@link
+ * Aggregate}, {@link SetOperation} and {@link Recursive}, which put out only their own. Nothing
+ * needs projecting away: the planner drops what is unused. Any term may hold model calls and
+ * subqueries.
  */
 public sealed interface Rel {
   /** What a query without FROM selects from. */
@@ -28,7 +30,8 @@ public sealed interface Rel {
   }
 
   /**
-   * Each variable is the source's column at the same index of {@code positions}, where a negative one is hidden.
+   * Each variable is the source's column at the same index of {@code positions}, where a negative
+   * one is hidden.
    */
   record Scan(ScanSource source, List<Variable> variables, List<Integer> positions)
       implements Rel {}
@@ -39,7 +42,8 @@ public sealed interface Rel {
    * @param columns for each variable, the query's column that it is
    * @param arguments for each of the query's parameters, the outer variable that it stands for
    */
-  record Shared(SharedQuery query, List<Variable> variables, List<Variable> columns, List<Term> arguments)
+  record Shared(
+      SharedQuery query, List<Variable> variables, List<Variable> columns, List<Term> arguments)
       implements Rel {
     public Shared of(SharedQuery other) {
       return new Shared(other, variables, columns, arguments);
@@ -49,9 +53,11 @@ public sealed interface Rel {
   /**
    * As {@link dev.lanternfish.plan.Recursion}. Both queries have an output for each variable.
    *
-   * @param round has no value. It is an outer variable of whatever in the step differs from round to round.
+   * @param round has no value. It is an outer variable of whatever in the step differs from round
+   *     to round.
    */
-  record Recursive(Query start, Query step, List<Variable> variables, Variable round, boolean distinct)
+  record Recursive(
+      Query start, Query step, List<Variable> variables, Variable round, boolean distinct)
       implements Rel {}
 
   /** In the step of a {@link Recursive}, its columns at these positions in the round before. */

@@ -46,7 +46,8 @@ public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicate
   public Deferred with(List<Assignment> assignments) {
     Map<Variable, Term> later = Terms.definitions(assignments);
     later.values().removeIf(value -> !mustWait(value));
-    List<Assignment> now = assignments.stream().filter(one -> !later.containsKey(one.variable())).toList();
+    List<Assignment> now =
+        assignments.stream().filter(one -> !later.containsKey(one.variable())).toList();
     return over(Rels.compute(rel, now)).plus(later, List.of());
   }
 

@@ -66,13 +66,19 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
     };
   }
 
-  /** Whether a condition cannot tell apart two spellings of a value, since it only compares them. */
+  /**
+   * Whether a condition cannot tell apart two spellings of a value, since it only compares them.
+   */
   public static boolean isSameForEquals(Term condition) {
     boolean compares =
-        Logic.is(condition, Expr.Form.IN) || Logic.is(condition, Expr.Form.IS_NULL) || Logic.is(condition, Expr.Form.IS_DISTINCT_FROM)
+        Logic.is(condition, Expr.Form.IN)
+            || Logic.is(condition, Expr.Form.IS_NULL)
+            || Logic.is(condition, Expr.Form.IS_DISTINCT_FROM)
             || (condition instanceof Term.Call call && COMPARISONS.contains(call.function()));
     return !(condition instanceof Variable && hasSpellings(condition.type()))
-        && condition.arguments().stream().allMatch(operand -> (compares && operand instanceof Variable) || isSameForEquals(operand));
+        && condition.arguments().stream()
+            .allMatch(
+                operand -> (compares && operand instanceof Variable) || isSameForEquals(operand));
   }
 
   static boolean isText(SqlType type) {

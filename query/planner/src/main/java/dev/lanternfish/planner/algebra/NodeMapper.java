@@ -29,11 +29,23 @@ record NodeMapper(
               optional(join.mark(), definitions));
       case Rel.SetOperation set ->
           new Rel.SetOperation(
-              set.kind(),
-              all(set.branches(), this::query), all(set.variables(), definitions));
-      case Rel.Shared shared -> new Rel.Shared(shared.query(), all(shared.variables(), definitions), shared.columns(), all(shared.arguments(), terms));
-      case Rel.Recursive recursive -> new Rel.Recursive(query(recursive.start()), query(recursive.step()), all(recursive.variables(), definitions), definitions.apply(recursive.round()), recursive.distinct());
-      case Rel.LastRound last -> new Rel.LastRound(terms.apply(last.round()), all(last.variables(), definitions), last.positions());
+              set.kind(), all(set.branches(), this::query), all(set.variables(), definitions));
+      case Rel.Shared shared ->
+          new Rel.Shared(
+              shared.query(),
+              all(shared.variables(), definitions),
+              shared.columns(),
+              all(shared.arguments(), terms));
+      case Rel.Recursive recursive ->
+          new Rel.Recursive(
+              query(recursive.start()),
+              query(recursive.step()),
+              all(recursive.variables(), definitions),
+              definitions.apply(recursive.round()),
+              recursive.distinct());
+      case Rel.LastRound last ->
+          new Rel.LastRound(
+              terms.apply(last.round()), all(last.variables(), definitions), last.positions());
       case Rel.Unary unary -> map(unary, inputs.apply(unary.input()));
     };
   }
@@ -61,7 +73,7 @@ record NodeMapper(
               first.count(),
               first.withTies());
       case Rel.Numbered numbered -> new Rel.Numbered(input, definitions.apply(numbered.id()));
- case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
+      case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(
               input,

@@ -70,14 +70,16 @@ public final class Rels {
   public static Rel copy(Rel rel, Map<Variable, Variable> renamed) {
     allNodes(rel).forEach(node -> defined(node).forEach(old -> renamed.put(old, old.fresh())));
     NodeMapper mapper =
-        new NodeMapper(input -> input, term -> rename(term, renamed), old -> requireNonNull(renamed.get(old)));
+        new NodeMapper(
+            input -> input, term -> rename(term, renamed), old -> requireNonNull(renamed.get(old)));
     return rewrite(rel, mapper::map);
   }
 
   private static Term rename(Term term, Map<Variable, Variable> renamed) {
     return switch (term) {
       case Variable variable -> renamed.getOrDefault(variable, variable);
-      case Term.Subquery subquery -> new Term.Subquery(subquery.kind(), subquery.query(), rename(subquery.value(), renamed));
+      case Term.Subquery subquery ->
+          new Term.Subquery(subquery.kind(), subquery.query(), rename(subquery.value(), renamed));
       default -> term.mapArguments(argument -> rename(argument, renamed));
     };
   }
@@ -109,7 +111,7 @@ public final class Rels {
   public static List<Rel> inputs(Rel rel) {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ -> List.of();
- case Rel.Recursive recursive -> List.of(recursive.start().rel(), recursive.step().rel());
+      case Rel.Recursive recursive -> List.of(recursive.start().rel(), recursive.step().rel());
       case Rel.Unary unary -> List.of(unary.input());
       case Rel.Join join -> List.of(join.left(), join.right());
       case Rel.SetOperation set -> set.branches().stream().map(Query::rel).toList();
@@ -142,7 +144,9 @@ public final class Rels {
     Set<Variable> variables = new LinkedHashSet<>();
     switch (rel) {
       case Rel.Aggregate _, Rel.SetOperation _ -> {}
- case Rel.Recursive recursive -> { return new LinkedHashSet<>(recursive.variables()); }
+      case Rel.Recursive recursive -> {
+        return new LinkedHashSet<>(recursive.variables());
+      }
       case Rel.Join join when !join.kind().putsOutPairs() ->
           variables.addAll(variables(join.left()));
       default -> inputs(rel).forEach(input -> variables.addAll(variables(input)));
@@ -218,7 +222,8 @@ public final class Rels {
 
   public static boolean keepsOrder(Rel rel) {
     return switch (rel) {
-      case Rel.Compute _, Rel.Filter _, Rel.Generate _, Rel.Limit _, Rel.Numbered _, Rel.Calls _ -> true;
+      case Rel.Compute _, Rel.Filter _, Rel.Generate _, Rel.Limit _, Rel.Numbered _, Rel.Calls _ ->
+          true;
       default -> false;
     };
   }
@@ -228,7 +233,7 @@ public final class Rels {
     return switch (rel) {
       case Rel.Limit limit when limit.count() != Long.MAX_VALUE -> true;
       case Rel.Calls calls when calls.isStopped() -> true;
- case Rel.Shared shared -> isLimited(shared.query().rel());
+      case Rel.Shared shared -> isLimited(shared.query().rel());
       case Rel.Unary unary -> !(unary instanceof Rel.Aggregate) && isLimited(unary.input());
       default -> false;
     };
@@ -239,7 +244,7 @@ public final class Rels {
       case Rel.Rows rows -> rows.rows().size() == 1;
       case Rel.Aggregate aggregate -> aggregate.keys().isEmpty();
       case Rel.Compute compute -> hasExactlyOneRow(compute.input());
- case Rel.Shared shared -> hasExactlyOneRow(shared.query().rel());
+      case Rel.Shared shared -> hasExactlyOneRow(shared.query().rel());
       default -> false;
     };
   }
@@ -249,8 +254,8 @@ public final class Rels {
       case Rel.Limit limit -> limit.count() <= 1;
       case Rel.Filter filter -> hasAtMostOneRow(filter.input());
       case Rel.Compute compute -> hasAtMostOneRow(compute.input());
- case Rel.Sort sort -> hasAtMostOneRow(sort.input());
- case Rel.Shared shared -> hasAtMostOneRow(shared.query().rel());
+      case Rel.Sort sort -> hasAtMostOneRow(sort.input());
+      case Rel.Shared shared -> hasAtMostOneRow(shared.query().rel());
       default -> hasExactlyOneRow(rel);
     };
   }

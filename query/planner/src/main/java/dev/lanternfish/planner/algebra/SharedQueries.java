@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.algebra;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
@@ -12,7 +14,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** Walks over a relation and all the shared queries that it reads, directly or through others. */
 public final class SharedQueries {
@@ -45,17 +46,22 @@ public final class SharedQueries {
 
   /** Those in this relation alone. */
   public static List<Rel.Shared> readers(Rel rel) {
-    return Rels.allNodes(rel).stream().filter(Rel.Shared.class::isInstance).map(Rel.Shared.class::cast).toList();
+    return Rels.allNodes(rel).stream()
+        .filter(Rel.Shared.class::isInstance)
+        .map(Rel.Shared.class::cast)
+        .toList();
   }
 
   public static Rel mapReaders(Rel rel, Function<Rel.Shared, Rel> replace) {
-    return Rels.rewrite(rel, node -> node instanceof Rel.Shared reader ? replace.apply(reader) : node);
+    return Rels.rewrite(
+        rel, node -> node instanceof Rel.Shared reader ? replace.apply(reader) : node);
   }
 
   /** Applies a rule to each shared query, lowest first. */
   public static Rel rewrite(Rel rel, UnaryOperator<Rel> rule) {
     Map<SharedQuery, SharedQuery> rewritten = new HashMap<>();
-    Function<Rel.Shared, Rel> renew = reader -> reader.of(requireNonNull(rewritten.get(reader.query())));
+    Function<Rel.Shared, Rel> renew =
+        reader -> reader.of(requireNonNull(rewritten.get(reader.query())));
     for (SharedQuery query : of(rel).reversed()) {
       rewritten.put(query, query.with(rule.apply(mapReaders(query.rel(), renew))));
     }

@@ -60,16 +60,32 @@ public final class Sharing {
   public static boolean isDetermined(Rel node) {
     return Rels.terms(node).stream().noneMatch(Terms::isVolatile)
         && Rels.subqueries(node).stream()
-            .noneMatch(subquery -> subquery.kind() == Term.Subquery.Kind.ARRAY || Terms.isVolatile(subquery.value()))
+            .noneMatch(
+                subquery ->
+                    subquery.kind() == Term.Subquery.Kind.ARRAY
+                        || Terms.isVolatile(subquery.value()))
         && switch (node) {
-          case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Filter _, Rel.Compute _, Rel.Join _, Rel.Sort _,
-              Rel.Expand _, Rel.Generate _, Rel.Calls _ -> true;
+          case Rel.Scan _,
+              Rel.Rows _,
+              Rel.Shared _,
+              Rel.LastRound _,
+              Rel.Filter _,
+              Rel.Compute _,
+              Rel.Join _,
+              Rel.Sort _,
+              Rel.Expand _,
+              Rel.Generate _,
+              Rel.Calls _ ->
+              true;
           case Rel.Limit _, Rel.FirstPassing _, Rel.Numbered _ -> false;
-          case Rel.SetOperation set -> set.kind() == Rel.SetKind.UNION_ALL || haveOneSpelling(set.variables());
-          case Rel.Recursive recursive -> !recursive.distinct() || haveOneSpelling(recursive.variables());
+          case Rel.SetOperation set ->
+              set.kind() == Rel.SetKind.UNION_ALL || haveOneSpelling(set.variables());
+          case Rel.Recursive recursive ->
+              !recursive.distinct() || haveOneSpelling(recursive.variables());
           case Rel.Aggregate aggregate ->
               haveOneSpelling(aggregate.keyValues())
-                  && aggregate.calls().stream().allMatch(call -> ignoresOrder(call.function(), call.arguments()));
+                  && aggregate.calls().stream()
+                      .allMatch(call -> ignoresOrder(call.function(), call.arguments()));
           case Rel.Window window -> window.calls().stream().allMatch(Sharing::isSameForTies);
         };
   }
@@ -79,7 +95,8 @@ public final class Sharing {
   }
 
   private static boolean ignoresOrder(String aggregate, List<Term> arguments) {
-    return Functions.aggregate(aggregate, Terms.types(arguments)).order() == AggregateFunction.RowOrder.IGNORED;
+    return Functions.aggregate(aggregate, Terms.types(arguments)).order()
+        == AggregateFunction.RowOrder.IGNORED;
   }
 
   private static boolean isSameForTies(Rel.WindowValue call) {
@@ -90,10 +107,12 @@ public final class Sharing {
   }
 
   private Rel share(Rel rel) {
-    boolean laborious = rel instanceof Rel.Aggregate || rel instanceof Rel.Window || rel instanceof Rel.Recursive;
+    boolean laborious =
+        rel instanceof Rel.Aggregate || rel instanceof Rel.Window || rel instanceof Rel.Recursive;
     // What runs once for each of this node's rows can only be shared along with them.
     Stream<Rel> parts =
-        Stream.concat(Rels.inputs(rel).stream(), Rels.subqueries(rel).stream().map(Term.Subquery::query));
+        Stream.concat(
+            Rels.inputs(rel).stream(), Rels.subqueries(rel).stream().map(Term.Subquery::query));
     if (!isDetermined(rel)
         || (laborious && !Rels.hasCalls(rel))
         || parts.anyMatch(part -> !outer.containsAll(Rels.free(part)) && !canCopy(part))) {
@@ -122,13 +141,15 @@ public final class Sharing {
   public static Rel.Shared read(Rel rel) {
     List<Variable> columns = List.copyOf(Rels.variables(rel));
     List<Variable> parameters = List.copyOf(Rels.free(rel));
-    return new Rel.Shared(new SharedQuery(rel, columns, parameters), columns, columns, List.copyOf(parameters));
+    return new Rel.Shared(
+        new SharedQuery(rel, columns, parameters), columns, columns, List.copyOf(parameters));
   }
 
   /** The shared rows in terms of this reader's outer variables. */
   public static Rel rowsOf(Rel.Shared shared) {
     Map<Variable, Term> arguments = new HashMap<>();
-    Streams.forEachPair(shared.query().parameters().stream(), shared.arguments().stream(), arguments::put);
+    Streams.forEachPair(
+        shared.query().parameters().stream(), shared.arguments().stream(), arguments::put);
     return Rels.rewrite(shared.query().rel(), node -> Rels.substitute(node, arguments));
   }
 
@@ -137,10 +158,13 @@ public final class Sharing {
       return Deferred.of(rel);
     }
     Set<Variable> inSubqueries = Terms.variables(Rels.subqueries(rel));
-    if (rel instanceof Rel.Join join && join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT) {
+    if (rel instanceof Rel.Join join
+        && join.kind() != JoinKind.FULL
+        && join.kind() != JoinKind.RIGHT) {
       Set<Variable> used = Sets.union(Terms.variables(join.condition()), Rels.free(join.right()));
       Deferred left = inputWithoutCalls(join.left(), used).readyToRepeat();
-      Deferred right = inputWithoutCalls(join.right(), used).readyToRepeat().filtered().readyToPad();
+      Deferred right =
+          inputWithoutCalls(join.right(), used).readyToRepeat().filtered().readyToPad();
       return left.over(Rels.rejoin(join, left.rel(), right.rel()))
           .plus(join.kind().putsOutPairs() ? right.values() : Map.of(), List.of());
     }
@@ -149,8 +173,10 @@ public final class Sharing {
     }
     Deferred input = inputWithoutCalls(unary.input(), inSubqueries).readyFor(Rels.terms(unary));
     return switch (Rels.mapTerms(unary, input::inline)) {
-      case Rel.Compute compute -> input.with(compute.assignments()).defining(one -> Terms.hasSubquery(one.value()));
-      case Rel.Filter filter when !Terms.hasSubquery(filter.condition()) -> input.where(filter.condition());
+      case Rel.Compute compute ->
+          input.with(compute.assignments()).defining(one -> Terms.hasSubquery(one.value()));
+      case Rel.Filter filter when !Terms.hasSubquery(filter.condition()) ->
+          input.where(filter.condition());
       case Rel.Numbered numbered -> input.under(numbered);
       case Rel.Aggregate aggregate -> Deferred.of(input.filtered().under(aggregate).rel());
       case Rel.Generate generate -> input.filtered().readyToRepeat().under(generate);

@@ -1,8 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.CostlyConditions;
-import dev.lanternfish.planner.algebra.Deferred;
-
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -10,6 +7,8 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;

@@ -1,8 +1,7 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Deferred;
-
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
@@ -47,7 +46,8 @@ public final class DeferCalls {
   private Deferred defer(Rel rel, Demand demand) {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ -> Deferred.of(rel);
-      case Rel.Recursive _ -> Deferred.of(Rels.mapInputs(rel, input -> apply(input, false, estimator)));
+      case Rel.Recursive _ ->
+          Deferred.of(Rels.mapInputs(rel, input -> apply(input, false, estimator)));
       case Rel.Join join ->
           new SearchTogether(side -> defer(side, demand.shared()), estimator)
               .apply(join, demand)
@@ -79,7 +79,7 @@ public final class DeferCalls {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
       case Rel.Compute compute -> input.with(compute.assignments());
- case Rel.Numbered _ -> input.under(node);
+      case Rel.Numbered _ -> input.under(node);
       case Rel.Filter filter -> input.where(filter.condition());
       case Rel.Aggregate aggregate ->
           Deferred.of(new FirstOfEachGroup(input, demand, estimator).aggregate(aggregate));
@@ -88,5 +88,7 @@ public final class DeferCalls {
       case Rel.Sort _ -> (asks ? input.filtered() : input).under(node);
       case Rel.Generate _, Rel.Expand _ ->
           (asks ? input.filtered() : input).readyToRepeat().under(node);
-      default -> input.filtered().under(node); }; }
+      default -> input.filtered().under(node);
+    };
+  }
 }

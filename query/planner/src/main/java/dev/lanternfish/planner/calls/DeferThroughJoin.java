@@ -1,8 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.CostlyConditions;
-import dev.lanternfish.planner.algebra.Deferred;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -11,6 +8,8 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;

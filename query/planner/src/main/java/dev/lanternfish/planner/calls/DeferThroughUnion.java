@@ -1,13 +1,12 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Deferred;
-
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;

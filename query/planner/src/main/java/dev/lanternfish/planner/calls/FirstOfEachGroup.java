@@ -1,13 +1,12 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Deferred;
-
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;

@@ -1,12 +1,11 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.CostlyConditions;
-
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
@@ -21,8 +20,6 @@ import java.util.Map;
 public final class LiftCalls {
   private final Map<Term, CallSite> sites = new HashMap<>();
 
-  
-
   /**
    * A relation without calls in its terms.
    *
@@ -31,12 +28,18 @@ public final class LiftCalls {
   private record Lifted(Rel rel, Map<Term, CallChain.Answers> answers) {}
 
   /** Equal calls in all the relations that it is given are one call site. */
- public Rel apply(Rel rel) { return lift(rel).rel;
+  public Rel apply(Rel rel) {
+    return lift(rel).rel;
   }
 
   private Lifted lift(Rel rel) {
     return switch (rel) {
-      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.SetOperation _, Rel.Recursive _ ->
+      case Rel.Scan _,
+          Rel.Rows _,
+          Rel.Shared _,
+          Rel.LastRound _,
+          Rel.SetOperation _,
+          Rel.Recursive _ ->
           new Lifted(Rels.mapInputs(rel, input -> lift(input).rel), Map.of());
       case Rel.Join join -> liftJoin(join);
 

@@ -1,14 +1,13 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.CostlyConditions;
-import dev.lanternfish.planner.algebra.Deferred;
-
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;

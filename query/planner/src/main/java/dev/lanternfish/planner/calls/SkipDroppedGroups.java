@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Sharing;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -12,6 +10,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.PruneUnused;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * semi-join below the aggregate. Partitions of a window are groups too.
  */
 public final class SkipDroppedGroups {
-  
 
   /** From the root down to the node that groups. */
   private final List<Rel> path;
@@ -124,7 +122,7 @@ public final class SkipDroppedGroups {
     Rel rows = grouping;
     Rel kept = null;
     boolean everyCondition = true;
-    
+
     for (int i = path.size() - 2; i >= 0; i--) {
       Rel node = over(i, rows);
       if (node instanceof Rel.Compute || node instanceof Rel.Sort) {
@@ -137,7 +135,10 @@ public final class SkipDroppedGroups {
         if (!joined && grouping instanceof Rel.Aggregate) {
           settled.put(i, cheap);
         }
-      } else if (node instanceof Rel.Join join && isRowByRow(join, rows) && needsNoModel(join) && Sharing.canCopy(keysOf(join))) {
+      } else if (node instanceof Rel.Join join
+          && isRowByRow(join, rows)
+          && needsNoModel(join)
+          && Sharing.canCopy(keysOf(join))) {
         // A first join on the keys alone is left to SkipUnjoinedGroups.
         boolean drops = joined || Terms.uses(join.condition(), otherThanKeys());
         rows = join;
@@ -179,7 +180,6 @@ public final class SkipDroppedGroups {
     Rel first = new Rel.Limit(rows, 0, limit.rowsRead());
     List<Rel> run = Rels.nodes(keysOf(first));
     return run.stream().noneMatch(node -> node instanceof Rel.Window)
-            
             && keys.stream()
                 .noneMatch(
                     key ->
@@ -216,7 +216,11 @@ public final class SkipDroppedGroups {
       return new Rel.Limit(input, 0, limit.count());
     }
     if (node instanceof Rel.Filter filter && settled.get(step) instanceof List<Term> tested) {
-      return Rels.filter(input, Logic.conjuncts(filter.condition()).stream().filter(one -> !tested.contains(one)).toList());
+      return Rels.filter(
+          input,
+          Logic.conjuncts(filter.condition()).stream()
+              .filter(one -> !tested.contains(one))
+              .toList());
     }
     return Rels.mapInputs(node, old -> old.equals(next) ? input : old);
   }

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.Sharing;
-
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -10,6 +8,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.HashMap;
@@ -92,7 +91,8 @@ public final class SkipUnjoinedGroups {
       return rel;
     }
     return switch (rel) {
-      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _, Rel.Limit _ -> rel;
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _, Rel.Limit _ ->
+          rel;
       case Rel.Join join ->
           Rels.rejoin(
               join,

@@ -84,11 +84,22 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
         Math.min(
             parts.stream().mapToDouble(Values::distinct).reduce(1, (a, b) -> a * b),
             Math.max(tableRows, rows));
-    if (term instanceof Term.Call(String operator, List<Term> operands, _) && operator.equals("/")
-        && term.type().layout() == Layout.LONG && operands.getLast() instanceof Term.Literal(_, Long divisor) && divisor > 0) {
-      distinct = Math.min(distinct, Double.isNaN(parts.getFirst().max) ? distinct : (parts.getFirst().max - parts.getFirst().min) / divisor + 1);
+    if (term instanceof Term.Call(String operator, List<Term> operands, _)
+        && operator.equals("/")
+        && term.type().layout() == Layout.LONG
+        && operands.getLast() instanceof Term.Literal(_, Long divisor)
+        && divisor > 0) {
+      distinct =
+          Math.min(
+              distinct,
+              Double.isNaN(parts.getFirst().max)
+                  ? distinct
+                  : (parts.getFirst().max - parts.getFirst().min) / divisor + 1);
     }
-    double bytes = guess.bytes == FIXED_WIDTH_BYTES ? FIXED_WIDTH_BYTES : parts.stream().mapToDouble(Values::bytes).sum();
+    double bytes =
+        guess.bytes == FIXED_WIDTH_BYTES
+            ? FIXED_WIDTH_BYTES
+            : parts.stream().mapToDouble(Values::bytes).sum();
     return Values.derived(distinct, tableRows, bytes);
   }
 

@@ -1,8 +1,7 @@
 package dev.lanternfish.planner.cost;
 
-import com.google.common.collect.Streams;
-
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Limit;
@@ -116,10 +115,14 @@ public final class Estimator {
       }
       case Rel.Sort sort -> of(sort.input());
       case Rel.Numbered numbered -> of(numbered.input());
-      case Rel.Shared shared -> renamed(of(shared.query().rel()), shared.columns(), shared.variables());
+      case Rel.Shared shared ->
+          renamed(of(shared.query().rel()), shared.columns(), shared.variables());
       case Rel.LastRound _ -> new Estimate(GENERATED_ROWS, Map.of());
       case Rel.Recursive recursive ->
-          new Estimate(of(recursive.start().rel()).rows() + of(recursive.step().rel()).rows() * GENERATED_ROWS, Map.of());
+          new Estimate(
+              of(recursive.start().rel()).rows()
+                  + of(recursive.step().rel()).rows() * GENERATED_ROWS,
+              Map.of());
       case Rel.Window window -> ofWindow(window);
     };
   }

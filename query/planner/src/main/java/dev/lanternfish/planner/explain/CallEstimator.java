@@ -1,10 +1,9 @@
 package dev.lanternfish.planner.explain;
 
-import dev.lanternfish.planner.algebra.SharedQueries;
-
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Sampler;
@@ -25,7 +24,9 @@ public final class CallEstimator {
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
     CallEstimator calls = new CallEstimator(estimator);
-    if (SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) { SharedQueries.relations(rel).forEach(each -> calls.visit(each, 1)); }
+    if (SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) {
+      SharedQueries.relations(rel).forEach(each -> calls.visit(each, 1));
+    }
     return List.copyOf(calls.sites.values());
   }
 

@@ -43,7 +43,11 @@ public final class PlanText {
   }
 
   private void print(
-      PlanNode node, String indent, IdentityHashMap<PlanNode, Long> actual, List<Integer> shared, List<String> lines) {
+      PlanNode node,
+      String indent,
+      IdentityHashMap<PlanNode, Long> actual,
+      List<Integer> shared,
+      List<String> lines) {
     List<String> text = nodes.lines(node);
     StringJoiner rows = new StringJoiner(", ", "  (", ")").setEmptyValue("");
     annotations

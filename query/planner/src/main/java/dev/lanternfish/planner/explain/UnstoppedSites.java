@@ -1,12 +1,11 @@
 package dev.lanternfish.planner.explain;
 
-import dev.lanternfish.planner.algebra.SharedQueries;
-
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.physical;
 
-import java.util.function.Supplier;
-
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
@@ -21,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Stacks nodes on flows, and cuts flows into fragments at exchanges. */
@@ -156,7 +155,11 @@ final class FlowBuilder {
    */
   Flow exchange(List<Flow> inputs, Partitioning partitioning, List<SortKey> order, Placement to) {
     List<Integer> ids = inputs.stream().map(input -> end(input, partitioning)).toList();
-    return start(new RemoteSource(ids, inputs.getFirst().node().types(), order), inputs.getFirst().columns(), to, List.of());
+    return start(
+        new RemoteSource(ids, inputs.getFirst().node().types(), order),
+        inputs.getFirst().columns(),
+        to,
+        List.of());
   }
 
   private int end(Flow input, Partitioning partitioning) {
@@ -167,7 +170,12 @@ final class FlowBuilder {
   /** Ends a fragment, and returns what starts one more reader of it. */
   Supplier<Flow> share(Flow rows) {
     int id = end(rows, rows.isDistributed() ? Partitioning.SPREAD : Partitioning.GATHER);
-    return () -> start(new RemoteSource(List.of(id), rows.node().types(), List.of()), rows.columns(), rows.placement(), List.of());
+    return () ->
+        start(
+            new RemoteSource(List.of(id), rows.node().types(), List.of()),
+            rows.columns(),
+            rows.placement(),
+            List.of());
   }
 
   List<Fragment> finish(Flow result) {

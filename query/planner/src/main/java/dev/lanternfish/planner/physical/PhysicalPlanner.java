@@ -1,12 +1,5 @@
 package dev.lanternfish.planner.physical;
 
-import dev.lanternfish.plan.RoundSource;
-import dev.lanternfish.plan.RowIds;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Sharing;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -18,6 +11,8 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.RoundSource;
+import dev.lanternfish.plan.RowIds;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
@@ -33,11 +28,16 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +56,7 @@ public final class PhysicalPlanner {
   private final JoinPlanner joins;
   private final AggregatePlanner aggregates;
   private final CallPlanner callPlanner;
-private final CallInputs callInputs;
+  private final CallInputs callInputs;
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
   private boolean makesCalls;
 
@@ -164,9 +164,11 @@ private final CallInputs callInputs;
           limit(
               flows.gather(input.isDistributed() ? first(input, limit.rowsRead()) : input), limit);
       case Rel.Generate generate -> generate(generate, input);
- case Rel.Numbered numbered -> flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
+      case Rel.Numbered numbered ->
+          flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
       case Rel.Calls calls ->
-          readInPart || calls.isStopped() || rounds != null ? callPlanner.calls(calls, flows.gather(input))
+          readInPart || calls.isStopped() || rounds != null
+              ? callPlanner.calls(calls, flows.gather(input))
               : callInputs.calls(calls, input, callPlanner);
     };
   }
@@ -285,20 +287,26 @@ private final CallInputs callInputs;
         shared.put(key, flows.share(rows));
       }
     }
-    return flows.project(requireNonNull(shared.get(key)).get(), Assignment.zip(reader.variables(), reader.columns()));
+    return flows.project(
+        requireNonNull(shared.get(key)).get(),
+        Assignment.zip(reader.variables(), reader.columns()));
   }
 
   private Flow recursion(Rel.Recursive recursive) {
     Flow start = branch(recursive.start(), recursive.variables());
     Rounds step = new Rounds(recursive.round(), recursive.variables(), rounds, flows);
-    return step.finish(start, within(step, () -> branch(recursive.step(), recursive.variables())), recursive.distinct());
+    return step.finish(
+        start,
+        within(step, () -> branch(recursive.step(), recursive.variables())),
+        recursive.distinct());
   }
 
   private Flow lastRound(Rel.LastRound last) {
     Rounds step = requireNonNull(rounds);
     return flows.project(
         step.read(List.of(RoundSource.LAST_ROUND), step.columns),
-        Assignment.zip(last.variables(), last.positions().stream().map(step.columns::get).toList()));
+        Assignment.zip(
+            last.variables(), last.positions().stream().map(step.columns::get).toList()));
   }
 
   private Flow within(@Nullable Rounds step, Supplier<Flow> plan) {
@@ -310,11 +318,14 @@ private final CallInputs callInputs;
   }
 
   private Flow branch(Query branch, List<Variable> columns) {
-    return flows.project(plan(branch.rel(), Terms.variables(branch.outputs()), false), Assignment.zip(columns, branch.outputs()));
+    return flows.project(
+        plan(branch.rel(), Terms.variables(branch.outputs()), false),
+        Assignment.zip(columns, branch.outputs()));
   }
 
   private Flow union(Rel.SetOperation union) {
-    List<Flow> branches = union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
+    List<Flow> branches =
+        union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
     if (rounds instanceof Rounds step) {
       return step.read(branches.stream().map(step::addPart).toList(), union.variables());
     }
@@ -324,7 +335,10 @@ private final CallInputs callInputs;
   }
 
   private Flow spreadIfLarge(Flow input, Rel rel, double rows) {
-    return input.isDistributed() || input.ordered() || rounds != null || estimator.of(rel).rows() <= rows
+    return input.isDistributed()
+            || input.ordered()
+            || rounds != null
+            || estimator.of(rel).rows() <= rows
         ? input
         : flows.send(input, Partitioning.SPREAD, Placement.WORKERS);
   }

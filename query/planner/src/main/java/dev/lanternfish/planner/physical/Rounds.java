@@ -26,7 +26,8 @@ final class Rounds {
   private final FlowBuilder flows;
 
   Rounds(Variable round, List<Variable> columns, @Nullable Rounds outer, FlowBuilder flows) {
-    this.round = round; this.columns = columns;
+    this.round = round;
+    this.columns = columns;
     this.outer = outer;
     this.flows = flows;
   }
@@ -44,17 +45,25 @@ final class Rounds {
   }
 
   Flow read(List<Integer> sources, List<Variable> columns) {
-    return flows.start(new RoundSource(sources, Terms.types(columns)), columns, Placement.COORDINATOR, List.of());
+    return flows.start(
+        new RoundSource(sources, Terms.types(columns)), columns, Placement.COORDINATOR, List.of());
   }
 
   Flow finish(Flow start, Flow step, boolean distinct) {
     boolean local =
-        Stream.concat(Stream.of(start), invariants.stream()).allMatch(input -> input.placement() == Placement.COORDINATOR);
+        Stream.concat(Stream.of(start), invariants.stream())
+            .allMatch(input -> input.placement() == Placement.COORDINATOR);
     Placement placement = local ? Placement.COORDINATOR : Placement.SINGLE;
     // Within another recursion everything is local already, and no exchange can be made.
-    UnaryOperator<Flow> fetch = input -> outer != null ? input : flows.send(input, Partitioning.GATHER, placement);
+    UnaryOperator<Flow> fetch =
+        input -> outer != null ? input : flows.send(input, Partitioning.GATHER, placement);
     addPart(step);
-    PlanNode node = new Recursion(fetch.apply(start).node(), invariants.stream().map(fetch).map(Flow::node).toList(), List.copyOf(parts), distinct);
+    PlanNode node =
+        new Recursion(
+            fetch.apply(start).node(),
+            invariants.stream().map(fetch).map(Flow::node).toList(),
+            List.copyOf(parts),
+            distinct);
     return flows.start(node, start.columns(), placement, List.of()).withOrder(true);
   }
 }

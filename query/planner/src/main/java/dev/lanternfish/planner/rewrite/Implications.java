@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 
 /** What must hold for a row that passes some conditions. */
 final class Implications {
-  
+
   private static final Set<String> NULL_ON_NULL =
       Sets.union(Equality.COMPARISONS, Set.of("+", "-", "*", "/", "%", "~~", "~~*", "!~~", "!~~*"));
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Prunes a plan, and makes each shared query compute only what some reader wants.
@@ -59,9 +60,13 @@ public final class NarrowShared {
     for (SharedQuery query : queries) {
       List<Reading> all = readings.get(query);
       if (!all.isEmpty()) {
-        List<Variable> columns = all.stream().flatMap(one -> one.reader.columns().stream()).distinct().toList();
+        List<Variable> columns =
+            all.stream().flatMap(one -> one.reader.columns().stream()).distinct().toList();
         Term wanted = Logic.or(all.stream().map(Reading::condition).toList());
-        Rel rows = rowsToo ? PushDownFilters.apply(Rels.filter(query.rel(), List.of(wanted))) : query.rel();
+        Rel rows =
+            rowsToo
+                ? PushDownFilters.apply(Rels.filter(query.rel(), List.of(wanted)))
+                : query.rel();
         rows = PruneUnused.apply(rows, columns);
         noteReadings(rows, Logic.TRUE);
         narrowed.put(query, new SharedQuery(rows, columns, query.parameters()));
@@ -75,7 +80,9 @@ public final class NarrowShared {
               ? SharedQueries.copyFor(renewed, Sharing.rowsOf(renewed))
               : renewed;
         };
-    narrowed.reversed().replaceAll((_, query) -> query.with(SharedQueries.mapReaders(query.rel(), renew)));
+    narrowed
+        .reversed()
+        .replaceAll((_, query) -> query.with(SharedQueries.mapReaders(query.rel(), renew)));
     return queries.isEmpty() ? root : SharedQueries.mapReaders(root, renew);
   }
 
@@ -85,7 +92,9 @@ public final class NarrowShared {
       Streams.forEachPair(reader.variables().stream(), reader.columns().stream(), columns::put);
       List<Term> own =
           Logic.conjuncts(condition).stream()
-              .filter(one -> !Terms.hasCalls(one) && !Terms.isAnchored(one) && !Terms.needsItsGuard(one))
+              .filter(
+                  one ->
+                      !Terms.hasCalls(one) && !Terms.isAnchored(one) && !Terms.needsItsGuard(one))
               .filter(one -> columns.keySet().containsAll(Terms.variables(one)))
               .toList();
       readings.put(reader.query(), new Reading(reader, Terms.substitute(Logic.and(own), columns)));

@@ -1,9 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import com.google.common.collect.Streams;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
-
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -15,6 +11,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -38,13 +36,19 @@ public final class PruneUnused {
           }
           case Rel.Shared shared -> {
             List<Integer> kept = kept(shared.variables(), needed);
-            yield new Rel.Shared(shared.query(), pick(shared.variables(), kept), pick(shared.columns(), kept), shared.arguments());
+            yield new Rel.Shared(
+                shared.query(),
+                pick(shared.variables(), kept),
+                pick(shared.columns(), kept),
+                shared.arguments());
           }
           case Rel.LastRound last -> {
             List<Integer> kept = kept(last.variables(), needed);
-            yield new Rel.LastRound(last.round(), pick(last.variables(), kept), pick(last.positions(), kept));
+            yield new Rel.LastRound(
+                last.round(), pick(last.variables(), kept), pick(last.positions(), kept));
           }
-          case Rel.Recursive recursive when !recursive.distinct() -> withUnusedAsNull(recursive, needed);
+          case Rel.Recursive recursive when !recursive.distinct() ->
+              withUnusedAsNull(recursive, needed);
           case Rel.Rows rows -> {
             List<Integer> kept = kept(rows.variables(), needed);
             yield new Rel.Rows(
@@ -88,8 +92,9 @@ public final class PruneUnused {
           prune(compute.input(), needed, orderNeeded);
       case Rel.Window window when window.calls().isEmpty() -> prune(window.input(), needed, false);
       case Rel.Aggregate aggregate when Rels.defined(aggregate).isEmpty() -> Rel.ONE_ROW;
-      case Rel.Numbered numbered when !needed.contains(numbered.id()) -> prune(numbered.input(), needed, orderNeeded);
- case Rel.Sort sort when !orderNeeded -> prune(sort.input(), needed, false);
+      case Rel.Numbered numbered when !needed.contains(numbered.id()) ->
+          prune(numbered.input(), needed, orderNeeded);
+      case Rel.Sort sort when !orderNeeded -> prune(sort.input(), needed, false);
       case Rel.Join join when addsNothing(join, needed) -> prune(join.left(), needed, false);
       case Rel.Join join -> pruneSides(join, with(needed, Terms.variables(join.condition())));
       default -> {
@@ -106,20 +111,36 @@ public final class PruneUnused {
     boolean grew = true;
     while (grew) {
       grew = false;
-      Rel step = apply(recursive.step().rel(), Terms.variables(pick(recursive.step().outputs(), List.copyOf(kept))));
+      Rel step =
+          apply(
+              recursive.step().rel(),
+              Terms.variables(pick(recursive.step().outputs(), List.copyOf(kept))));
       for (Rel node : Rels.allNodes(step)) {
         if (node instanceof Rel.LastRound last && last.round().equals(recursive.round())) {
           grew |= kept.addAll(last.positions());
-        } else if (node instanceof Rel.Shared shared && shared.arguments().contains(recursive.round())) {
+        } else if (node instanceof Rel.Shared shared
+            && shared.arguments().contains(recursive.round())) {
           return recursive;
         }
       }
     }
     UnaryOperator<Query> blank =
-        query -> new Query(query.rel(),
-            Streams.mapWithIndex(query.outputs().stream(),
-                    (output, i) -> kept.contains((int) i) ? output : Terms.nullOf(output.type())).toList());
-    return new Rel.Recursive(blank.apply(recursive.start()), blank.apply(recursive.step()), recursive.variables(), recursive.round(), false);
+        query ->
+            new Query(
+                query.rel(),
+                IntStream.range(0, query.outputs().size())
+                    .mapToObj(
+                        i ->
+                            kept.contains(i)
+                                ? query.outputs().get(i)
+                                : Terms.nullOf(recursive.variables().get(i).type()))
+                    .toList());
+    return new Rel.Recursive(
+        blank.apply(recursive.start()),
+        blank.apply(recursive.step()),
+        recursive.variables(),
+        recursive.round(),
+        false);
   }
 
   private static Rel pruneSides(Rel.Join join, Set<Variable> needed) {

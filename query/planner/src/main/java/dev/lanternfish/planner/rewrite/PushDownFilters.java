@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.planner.algebra.Equality;
-
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -9,6 +7,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -52,17 +51,24 @@ public final class PushDownFilters {
       case Rel.SetOperation union -> intoBranches(union, conjuncts);
       case Rel.Compute compute -> through(compute, conjuncts, compute.assignments(), _ -> true);
       case Rel.Aggregate aggregate ->
-          through(aggregate, conjuncts, aggregate.keys(), conjunct -> !aggregate.keys().isEmpty() && Equality.isSameForEquals(conjunct));
+          through(
+              aggregate,
+              conjuncts,
+              aggregate.keys(),
+              conjunct -> !aggregate.keys().isEmpty() && Equality.isSameForEquals(conjunct));
       case Rel.Window window ->
           through(
               window,
               conjuncts,
               List.of(),
-              conjunct -> window.partitionBy().containsAll(Terms.variables(conjunct)) && Equality.isSameForEquals(conjunct));
+              conjunct ->
+                  window.partitionBy().containsAll(Terms.variables(conjunct))
+                      && Equality.isSameForEquals(conjunct));
       case Rel.Limit _, Rel.FirstPassing _ ->
           through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
       case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
-      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _ -> Rels.filter(Rels.mapInputs(rel, PushDownFilters::apply), conjuncts);
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _ ->
+          Rels.filter(Rels.mapInputs(rel, PushDownFilters::apply), conjuncts);
     };
   }
 

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.planner.algebra.Sharing;
-
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.lanternfish.plan.JoinKind;
@@ -12,6 +10,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.Optional;
@@ -108,7 +107,8 @@ public final class PushDownLimits {
     return belowValuesAndOrder(subquery) instanceof Rel.Limit limit
             && limit.offset() == 0
             && belowValuesAndOrder(limit.input()) instanceof Rel.Filter filter
-            && isPlain(filter) && Sharing.canCopy(filter)
+            && isPlain(filter)
+            && Sharing.canCopy(filter)
         ? Optional.of(filter)
         : Optional.empty();
   }

@@ -1,13 +1,12 @@
 package dev.lanternfish.planner.subquery;
 
-import dev.lanternfish.planner.algebra.Sharing;
-
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
@@ -106,7 +105,8 @@ public record Decorrelate(Estimator estimator) {
 
   private boolean wantsFewGroups(Rel.Join join) {
     Rel keys = Domain.source(join, List.of());
-    return Sharing.canCopy(keys) && keys instanceof Rel.Filter
+    return Sharing.canCopy(keys)
+        && keys instanceof Rel.Filter
         && Rels.free(keys).isEmpty()
         && estimator.of(keys).rows() * WORTHWHILE_REDUCTION < estimator.largestScan(join.right());
   }

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.subquery;
 
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -22,14 +20,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The distinct values that the right side of a lateral join takes from the left. They come from a
  * second run of part of the left side, so they may be more than the join meets, but never fewer.
  */
 final class Domain {
-
-  
 
   private final List<Variable> outer;
   private final Rel source;
@@ -67,7 +64,8 @@ final class Domain {
       keys.add(new Assignment(variable.fresh(), requireNonNull(renamed.get(variable))));
       values.put(variable, keys.getLast().variable());
     }
-    return new Bound(byRow ? new Rel.Compute(copy, keys) : new Rel.Aggregate(copy, keys, List.of()), values);
+    return new Bound(
+        byRow ? new Rel.Compute(copy, keys) : new Rel.Aggregate(copy, keys, List.of()), values);
   }
 
   List<Variable> outer() {
@@ -94,8 +92,8 @@ final class Domain {
             .filter(conjunct -> !Terms.uses(conjunct, right) && Logic.isTwoValued(conjunct))
             .toList();
     Set<Variable> needed = new HashSet<>(outer(join));
- needed.addAll(more);
- return superset(Rels.filter(join.left(), guard), needed, exact);
+    needed.addAll(more);
+    return superset(Rels.filter(join.left(), guard), needed, exact);
   }
 
   private static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {

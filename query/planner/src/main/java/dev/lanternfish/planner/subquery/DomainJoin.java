@@ -1,16 +1,11 @@
 package dev.lanternfish.planner.subquery;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
-import dev.lanternfish.core.type.Kind;
-import dev.lanternfish.planner.algebra.Sharing;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -24,12 +19,16 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.subquery.Domain.Bound;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +52,10 @@ public final class DomainJoin {
     boolean byRow =
         Rels.anyTerm(lateral.right(), Terms::callsVolatileFunction)
             || Domain.outer(lateral).stream().anyMatch(value -> isSlowToCompare(value.type()));
-    Rel left = byRow ? new Rel.Numbered(lateral.left(), new Variable("row", SqlType.BYTEA)) : withSpellings(lateral);
+    Rel left =
+        byRow
+            ? new Rel.Numbered(lateral.left(), new Variable("row", SqlType.BYTEA))
+            : withSpellings(lateral);
     List<Variable> more = left == lateral.left() ? List.of() : Rels.defined(left);
     Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
     if (!Sharing.canCopy(Domain.source(join, more))) {
@@ -84,9 +86,13 @@ public final class DomainJoin {
     List<Assignment> spellings =
         Domain.outer(join).stream()
             .filter(value -> Equality.hasSpellings(value.type()))
-            .map(value -> Assignment.of("spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
+            .map(
+                value ->
+                    Assignment.of(
+                        "spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
             .toList();
-    return Rels.compute(join.left(), spellings); }
+    return Rels.compute(join.left(), spellings);
+  }
 
   private Rel joinBack(Rel.Join join, Bound right) {
     List<Term> conditions = same(Maps.toMap(domain.keys(), key -> key), right.values());
@@ -95,7 +101,8 @@ public final class DomainJoin {
   }
 
   private boolean isCorrelated(Rel rel) {
-    return Rels.free(rel).stream().anyMatch(free -> domain.outer().contains(free) || rounds.containsKey(free));
+    return Rels.free(rel).stream()
+        .anyMatch(free -> domain.outer().contains(free) || rounds.containsKey(free));
   }
 
   private Bound bind(Rel rel) {
@@ -116,8 +123,12 @@ public final class DomainJoin {
         Map<Variable, Variable> values = fresh();
         int first = requireNonNull(rounds.get(last.round()));
         yield new Bound(
-            new Rel.LastRound(last.round(), concat(last.variables(), values.values()),
-                concat(last.positions(), IntStream.range(first, first + values.size()).boxed().toList())),
+            new Rel.LastRound(
+                last.round(),
+                concat(last.variables(), values.values()),
+                concat(
+                    last.positions(),
+                    IntStream.range(first, first + values.size()).boxed().toList())),
             values);
       }
       case Rel.Unary unary -> {
@@ -160,7 +171,8 @@ public final class DomainJoin {
           if (domain.keys().contains(outer)) {
             keys.add(new Assignment(name, value));
           } else {
-            calls.add(new Rel.AggregateValue(name, "any_value", List.of(value), false, null, List.of()));
+            calls.add(
+                new Rel.AggregateValue(name, "any_value", List.of(value), false, null, List.of()));
           }
         });
     return new Bound(new Rel.Aggregate(aggregate.input(), keys, calls), grouped);
@@ -232,7 +244,10 @@ public final class DomainJoin {
   private Bound bindUnion(Rel.SetOperation union) {
     Map<Variable, Variable> values = fresh();
     return new Bound(
-        new Rel.SetOperation(union.kind(), union.branches().stream().map(this::bindBranch).toList(), concat(union.variables(), values.values())),
+        new Rel.SetOperation(
+            union.kind(),
+            union.branches().stream().map(this::bindBranch).toList(),
+            concat(union.variables(), values.values())),
         values);
   }
 
@@ -240,8 +255,12 @@ public final class DomainJoin {
     rounds.put(recursive.round(), recursive.variables().size());
     Map<Variable, Variable> values = fresh();
     return new Bound(
-        new Rel.Recursive(bindBranch(recursive.start()), bindBranch(recursive.step()),
-            concat(recursive.variables(), values.values()), recursive.round(), recursive.distinct()),
+        new Rel.Recursive(
+            bindBranch(recursive.start()),
+            bindBranch(recursive.step()),
+            concat(recursive.variables(), values.values()),
+            recursive.round(),
+            recursive.distinct()),
         values);
   }
 
@@ -249,7 +268,9 @@ public final class DomainJoin {
     Bound bound = bind(branch.rel());
     return new Query(
         bound.rel(),
-        concat(branch.outputs(), domain.outer()).stream().map(output -> Terms.substitute(output, bound.values())).toList());
+        concat(branch.outputs(), domain.outer()).stream()
+            .map(output -> Terms.substitute(output, bound.values()))
+            .toList());
   }
 
   /** The rows stay shared, and are computed for all the outer values at once. */
@@ -263,8 +284,11 @@ public final class DomainJoin {
     Rel.Shared first = (Rel.Shared) bound.rel();
     Map<Variable, Variable> values = fresh();
     return new Bound(
-        new Rel.Shared(first.query(), concat(reader.variables(), values.values()),
-            concat(reader.columns(), bound.values().values()), first.arguments()),
+        new Rel.Shared(
+            first.query(),
+            concat(reader.variables(), values.values()),
+            concat(reader.columns(), bound.values().values()),
+            first.arguments()),
         values);
   }
 
@@ -280,7 +304,13 @@ public final class DomainJoin {
 
   private List<Term> same(Map<Variable, Variable> left, Map<Variable, Variable> right) {
     List<Term> conditions = new ArrayList<>();
-    domain.keys().forEach(key -> conditions.add(Logic.notDistinct(requireNonNull(left.get(key)), requireNonNull(right.get(key)))));
+    domain
+        .keys()
+        .forEach(
+            key ->
+                conditions.add(
+                    Logic.notDistinct(
+                        requireNonNull(left.get(key)), requireNonNull(right.get(key)))));
     return conditions;
   }
 }

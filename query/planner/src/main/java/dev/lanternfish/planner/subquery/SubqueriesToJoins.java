@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.subquery;
 
-import dev.lanternfish.planner.algebra.Sharing;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -15,6 +13,7 @@ import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
  *
  * @param mayRepeat whether two may remove the same row, which is an error
  */
-record ChangedRows(Target target, Output stored, boolean mayRepeat) implements BoundStatement.StoredChanges {
+record ChangedRows(Target target, Output stored, boolean mayRepeat)
+    implements BoundStatement.StoredChanges {
   private static final int FIRST_VALUE = 3;
 
   /** So many new rows can be sent to every worker, to be put in the places of the old ones. */
@@ -31,15 +32,33 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat) implements B
   /**
    * @param newRow empty if every row is a deletion
    */
-  static BoundStatement rewrite(Target target, Rel rows, List<Term> place, Term deleted, List<Term> newRow, boolean mayRepeat) {
+  static BoundStatement rewrite(
+      Target target,
+      Rel rows,
+      List<Term> place,
+      Term deleted,
+      List<Term> newRow,
+      boolean mayRepeat) {
     List<Term> outputs = Terms.concat(Terms.concat(place, List.of(deleted)), newRow);
     List<String> names =
-        Terms.concat(List.of("file", "position", "deleted"), target.columns().stream().map(column -> "new_" + column.name()).toList());
-    List<Column> columns = IntStream.range(0, outputs.size())
-        .mapToObj(i -> new Column(names.get(i), i < FIRST_VALUE ? outputs.get(i).type() : target.columns().get(i - FIRST_VALUE).type()))
-        .toList();
+        Terms.concat(
+            List.of("file", "position", "deleted"),
+            target.columns().stream().map(column -> "new_" + column.name()).toList());
+    List<Column> columns =
+        IntStream.range(0, outputs.size())
+            .mapToObj(
+                i ->
+                    new Column(
+                        names.get(i),
+                        i < FIRST_VALUE
+                            ? outputs.get(i).type()
+                            : target.columns().get(i - FIRST_VALUE).type()))
+            .toList();
     return new BoundStatement.Rewrite(
-        target.table(), new Query(rows, outputs), columns, source -> new ChangedRows(target, TableBinder.scan(source), mayRepeat));
+        target.table(),
+        new Query(rows, outputs),
+        columns,
+        source -> new ChangedRows(target, TableBinder.scan(source), mayRepeat));
   }
 
   private Term file() {
@@ -66,13 +85,23 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat) implements B
     Term count = rows;
     if (mayRepeat) {
       Variable places = new Variable("places", SqlType.BIGINT);
-      calls.add(new Rel.AggregateValue(places, "count", List.of(position()), true, null, List.of()));
-      Term twice = Terms.and(List.of(Terms.not(Terms.isNull(file.variable())), Terms.compare("<", places, rows)));
-      count = Terms.choose(
-          List.of(twice, Terms.failure(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time", SqlType.BIGINT)),
-          rows);
+      calls.add(
+          new Rel.AggregateValue(places, "count", List.of(position()), true, null, List.of()));
+      Term twice =
+          Terms.and(
+              List.of(Terms.not(Terms.isNull(file.variable())), Terms.compare("<", places, rows)));
+      count =
+          Terms.choose(
+              List.of(
+                  twice,
+                  Terms.failure(
+                      SqlState.CARDINALITY_VIOLATION,
+                      "MERGE command cannot affect row a second time",
+                      SqlType.BIGINT)),
+              rows);
     }
-    return new Query(new Rel.Aggregate(stored.rel(), List.of(file), calls), List.of(file.variable(), count));
+    return new Query(
+        new Rel.Aggregate(stored.rel(), List.of(file), calls), List.of(file.variable(), count));
   }
 
   @Override
@@ -99,12 +128,25 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat) implements B
 
   private Query replacedInPlace(List<String> files) {
     StoredRows old = StoredRows.scan(target, null);
-    Term samePlace = Terms.and(List.of(Terms.compare("=", old.file(), file()), Terms.compare("=", old.position(), position())));
-    Rel joined = new Rel.Join(JoinKind.LEFT, old.inFiles(files), new Rel.Filter(stored.rel(), Terms.not(Terms.isNull(file()))), samePlace);
+    Term samePlace =
+        Terms.and(
+            List.of(
+                Terms.compare("=", old.file(), file()),
+                Terms.compare("=", old.position(), position())));
+    Rel joined =
+        new Rel.Join(
+            JoinKind.LEFT,
+            old.inFiles(files),
+            new Rel.Filter(stored.rel(), Terms.not(Terms.isNull(file()))),
+            samePlace);
     Term untouched = Terms.isNull(deleted());
     return new Query(
         new Rel.Filter(joined, Terms.not(Terms.coalesce(List.of(deleted(), Terms.FALSE)))),
-        Streams.zip(old.values().stream(), newRow().stream(), (before, after) -> Terms.choose(List.of(untouched, before), after)).toList());
+        Streams.zip(
+                old.values().stream(),
+                newRow().stream(),
+                (before, after) -> Terms.choose(List.of(untouched, before), after))
+            .toList());
   }
 
   /**
@@ -116,13 +158,22 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat) implements B
     Assignment file = Assignment.of("file", file());
     Assignment word = Assignment.of("word", word(position()));
     Variable bits = new Variable("bits", SqlType.BIGINT);
-    Rel removed = new Rel.Aggregate(stored.rel(), List.of(file, word),
-        List.of(new Rel.AggregateValue(bits, "bit_or", List.of(bit(position())), false, null, List.of())));
-    Term isRemoved = Terms.and(List.of(
-        Terms.compare("=", old.file(), file.variable()),
-        Terms.compare("=", word(old.position()), word.variable()),
-        Terms.compare("<>", typing().call("&", bits, bit(old.position())), Terms.bigint(0))));
-    return new Query(new Rel.Join(JoinKind.ANTI, old.inFiles(files), removed, isRemoved), old.values());
+    Rel removed =
+        new Rel.Aggregate(
+            stored.rel(),
+            List.of(file, word),
+            List.of(
+                new Rel.AggregateValue(
+                    bits, "bit_or", List.of(bit(position())), false, null, List.of())));
+    Term isRemoved =
+        Terms.and(
+            List.of(
+                Terms.compare("=", old.file(), file.variable()),
+                Terms.compare("=", word(old.position()), word.variable()),
+                Terms.compare(
+                    "<>", typing().call("&", bits, bit(old.position())), Terms.bigint(0))));
+    return new Query(
+        new Rel.Join(JoinKind.ANTI, old.inFiles(files), removed, isRemoved), old.values());
   }
 
   private Term word(Term position) {
@@ -131,7 +182,8 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat) implements B
 
   private Term bit(Term position) {
     Term index = typing().call("%", position, Terms.bigint(Long.SIZE));
-    return typing().call("<<", Terms.bigint(1), typing().cast(index, SqlType.INTEGER, CastContext.EXPLICIT));
+    return typing()
+        .call("<<", Terms.bigint(1), typing().cast(index, SqlType.INTEGER, CastContext.EXPLICIT));
   }
 
   private Typing typing() {

@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Rel;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** A query named by WITH. It is bound once, which reports its errors even if nothing reads it. */
 final class CommonTable {
@@ -28,16 +29,21 @@ final class CommonTable {
   /** The scope with the clause's tables in it. */
   static Scope define(With with, Scope outer) {
     Environment environment = outer.environment();
-    StatementLimits.check(with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
+    StatementLimits.check(
+        with.items().size(), StatementLimits.MAX_RELATIONS, "tables and subqueries");
     for (With.Item item : with.recursive() ? with.items() : List.<With.Item>of()) {
       environment = environment.with(item.name(), CommonTable::refuseRecursion);
     }
     Set<String> names = new HashSet<>();
     for (With.Item item : with.items()) {
       if (!names.add(item.name())) {
-        throw new SqlException(SqlState.DUPLICATE_ALIAS, "WITH query name \"" + item.name() + "\" specified more than once");
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name() + "\" specified more than once");
       }
-      environment = environment.with(item.name(), new CommonTable(item, with.recursive(), outer.with(environment))::read);
+      environment =
+          environment.with(
+              item.name(), new CommonTable(item, with.recursive(), outer.with(environment))::read);
     }
     return outer.with(environment);
   }
@@ -51,9 +57,13 @@ final class CommonTable {
     Scope inside = scope.inner(Source.NONE, Clause.FROM);
     Output rows =
         (recursive ? Recursion.bind(item, inside) : Optional.<Output>empty())
-            .orElseGet(() -> QueryBinder.typed(item.query(), inside).renamed(item.name(), item.columnNames()))
+            .orElseGet(
+                () ->
+                    QueryBinder.typed(item.query(), inside)
+                        .renamed(item.name(), item.columnNames()))
             .computed();
-    return new SharedQuery(rows.rel(), rows.values().stream().map(Variable.class::cast).toList(), List.of());
+    return new SharedQuery(
+        rows.rel(), rows.values().stream().map(Variable.class::cast).toList(), List.of());
   }
 
   private Output read() {

@@ -17,13 +17,9 @@ record Environment(
     Findings findings,
     Parameters parameters,
     Map<String, Supplier<Output>> commonTables,
-    
     boolean stored) {
 
-  static Environment start(
-      CatalogView catalog,
-      StatementContext context,
-      Parameters parameters) {
+  static Environment start(CatalogView catalog, StatementContext context, Parameters parameters) {
     Findings findings = new Findings();
     Typing typing = new Typing(context, parameters, findings);
     return new Environment(catalog, typing, findings, parameters, Map.of(), false);
@@ -32,13 +28,11 @@ record Environment(
   Environment with(String name, Supplier<Output> table) {
     Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
     tables.put(name, table);
-    return new Environment(catalog, typing, findings, parameters, tables,  stored);
+    return new Environment(catalog, typing, findings, parameters, tables, stored);
   }
-
-  
 
   /** Stored text sees nothing of the statement that uses it. */
   Environment forStoredText(CatalogView itsCatalog, Parameters itsParameters) {
-    return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(),  true);
+    return new Environment(itsCatalog, typing, findings, itsParameters, Map.of(), true);
   }
 }

@@ -62,7 +62,8 @@ final class ExpressionBinder {
       case Expression.Exists exists -> Terms.exists(QueryBinder.typed(exists.query(), scope).rel());
       case Expression.ScalarQuery scalar -> subquery(Term.Subquery.Kind.SCALAR, scalar.query());
       case Expression.ArrayQuery array -> subquery(Term.Subquery.Kind.ARRAY, array.query());
-      case Expression.QueryColumn _ -> throw new IllegalStateException("a column of a subquery outside SET");
+      case Expression.QueryColumn _ ->
+          throw new IllegalStateException("a column of a subquery outside SET");
       case Expression.ArrayOf array -> array(array);
       case Expression.Case choice ->
           scope
@@ -120,8 +121,6 @@ final class ExpressionBinder {
     return new Term.Subquery(
         kind, output.rel(), kind == Term.Subquery.Kind.ARRAY ? element(value) : value);
   }
-
-  
 
   private Term array(Expression.ArrayOf array) {
     if (array.elements().isEmpty()) {

@@ -19,14 +19,13 @@ final class Findings {
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Map<Term, Integer> samples = new HashMap<>();
-  
+
   private final TimeLiterals timeLiterals = new TimeLiterals();
   private boolean expandsArrays;
   private int depth;
   private int deepest;
   private long terms;
   private int sources;
-  
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
@@ -70,8 +69,6 @@ final class Findings {
     StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
   }
 
-  
-
   void noteArrayExpansion() {
     expandsArrays = true;
   }
@@ -113,6 +110,4 @@ final class Findings {
   int nextSample(Term call) {
     return samples.merge(call, 1, Integer::sum);
   }
-
-  
 }

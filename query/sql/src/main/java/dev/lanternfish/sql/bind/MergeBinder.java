@@ -10,8 +10,8 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
-import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Change;
+import dev.lanternfish.sql.syntax.Change.MergeClause;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,10 @@ final class MergeBinder {
       pairs = new Rel.Join(JoinKind.LEFT, source.rel(), rows.all(), on);
       chosen = Terms.choose(List.of(Terms.isNull(rows.file()), ifNot), ifMatched);
     }
-    Rel acting = new Rel.Filter(new Rel.Compute(pairs, List.of(new Assignment(action, chosen))), Terms.compare("<>", action, NO_ACTION));
+    Rel acting =
+        new Rel.Filter(
+            new Rel.Compute(pairs, List.of(new Assignment(action, chosen))),
+            Terms.compare("<>", action, NO_ACTION));
     for (UnaryOperator<Rel> join : subqueries) {
       acting = join.apply(acting);
     }
@@ -89,11 +92,14 @@ final class MergeBinder {
   private Term chooseAction(List<MergeClause> clauses, Scope scope) {
     List<Term> choices = new ArrayList<>();
     for (MergeClause clause : clauses) {
-      Term number = clause.action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(++actions);
+      Term number =
+          clause.action() instanceof Change.DoNothing ? NO_ACTION : Terms.integer(++actions);
       choices.addAll(List.of(Terms.holds(scope.condition(clause.condition(), "WHEN")), number));
       bindAction(clause.action(), Terms.compare("=", action, number), scope);
     }
-    return clauses.stream().allMatch(clause -> clause.action() instanceof Change.DoNothing) ? NO_ACTION : Terms.choose(choices, NO_ACTION);
+    return clauses.stream().allMatch(clause -> clause.action() instanceof Change.DoNothing)
+        ? NO_ACTION
+        : Terms.choose(choices, NO_ACTION);
   }
 
   private void bindAction(Change.MergeAction written, Term applies, Scope scope) {
@@ -101,16 +107,29 @@ final class MergeBinder {
       case Change.UpdateRow update -> {
         target.check(Privilege.UPDATE);
         Target.Assignments assigned = target.assignments(update.assignments(), scope);
-        assigned.values().forEach((column, value) -> branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
+        assigned
+            .values()
+            .forEach(
+                (column, value) ->
+                    branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
         subqueries.add(input -> assigned.over(input, applies));
       }
       case Change.InsertRow(List<String> names, List<Expression> values) -> {
         target.check(Privilege.INSERT);
         List<ColumnDefinition> columns = target.inserted(names, values.size());
         Scope inValues = scope.in(Clause.VALUES);
-        List<Term> row = target.row(columns,
-            Streams.zip(columns.stream(), values.stream(), (column, value) -> target.value(column, value, inValues)).toList());
-        Streams.forEachPair(branches.stream(), row.stream(), (branch, value) -> branch.addAll(List.of(applies, value)));
+        List<Term> row =
+            target.row(
+                columns,
+                Streams.zip(
+                        columns.stream(),
+                        values.stream(),
+                        (column, value) -> target.value(column, value, inValues))
+                    .toList());
+        Streams.forEachPair(
+            branches.stream(),
+            row.stream(),
+            (branch, value) -> branch.addAll(List.of(applies, value)));
       }
       case Change.DeleteRow _ -> {
         target.check(Privilege.DELETE);

@@ -98,7 +98,7 @@ final class ModelCallBinder {
     if (model.reuseAnswers()) {
       return first;
     }
-    
+
     return new Term.ModelAnswer(
         function,
         model,

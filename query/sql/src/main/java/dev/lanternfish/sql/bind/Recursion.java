@@ -34,14 +34,18 @@ final class Recursion {
       return Optional.empty();
     }
     List<QueryBody> first = union.operands().subList(0, union.operands().size() - 1);
-    QueryBody body = first.size() == 1 ? first.getFirst() : new QueryBody.SetOperation(union.kind(), first);
-    Output start = QueryBinder.typed(QueryExpression.of(body), scope).renamed(item.name(), item.columnNames());
+    QueryBody body =
+        first.size() == 1 ? first.getFirst() : new QueryBody.SetOperation(union.kind(), first);
+    Output start =
+        QueryBinder.typed(QueryExpression.of(body), scope).renamed(item.name(), item.columnNames());
     return new Recursion(item, start).withStep(union, scope);
   }
 
   private Optional<Output> withStep(QueryBody.SetOperation union, Scope scope) {
     Output step =
-        QueryBinder.bind(QueryExpression.of(union.operands().getLast()), scope.with(scope.environment().with(item.name(), this::lastRound)));
+        QueryBinder.bind(
+            QueryExpression.of(union.operands().getLast()),
+            scope.with(scope.environment().with(item.name(), this::lastRound)));
     if (!readsItself) {
       return Optional.empty();
     }
@@ -57,7 +61,9 @@ final class Recursion {
       columns.forEach(scope.typing()::key);
     }
     Query next = QueryBinder.castColumns(step, columns, scope.typing()).computed().query();
-    return Optional.of(Output.of(new Rel.Recursive(start.computed().query(), next, columns, round, distinct), columns));
+    return Optional.of(
+        Output.of(
+            new Rel.Recursive(start.computed().query(), next, columns, round, distinct), columns));
   }
 
   private Output lastRound() {
@@ -67,7 +73,12 @@ final class Recursion {
           "recursive reference to query \"" + item.name() + "\" must not appear more than once");
     }
     readsItself = true;
-    List<Variable> columns = start.fields().stream().map(field -> new Variable(field.name(), field.value().type())).toList();
-    return Output.of(new Rel.LastRound(round, columns, IntStream.range(0, columns.size()).boxed().toList()), columns);
+    List<Variable> columns =
+        start.fields().stream()
+            .map(field -> new Variable(field.name(), field.value().type()))
+            .toList();
+    return Output.of(
+        new Rel.LastRound(round, columns, IntStream.range(0, columns.size()).boxed().toList()),
+        columns);
   }
 }

@@ -23,7 +23,7 @@ final class ResultBinder {
   private record SortColumn(int index, SortItem item) {}
 
   private final Scope scope;
-  private final Typing typing;
+
   private final List<String> names;
   private final QueryExpression.Limits limits;
   private final List<SortColumn> orderBy = new ArrayList<>();
@@ -33,7 +33,7 @@ final class ResultBinder {
   /** Resolves the clauses against the list, and adds to it the columns that they need. */
   ResultBinder(SelectList list, QueryExpression query, Scope scope) {
     this.scope = scope;
-    this.typing = scope.typing();
+
     this.names = list.names();
     this.limits = query.limits();
     query
@@ -80,8 +80,7 @@ final class ResultBinder {
     }
     if (!distinctOn.isEmpty()) {
       List<Term> keys = distinctOn.stream().map(values::get).distinct().toList();
-      List<Ordering> rest =
-          order.stream().filter(key -> !keys.contains(key.value())).toList();
+      List<Ordering> rest = order.stream().filter(key -> !keys.contains(key.value())).toList();
       rel = Windows.firstOfEach(rel, new Windows.Arrangement(keys, rest));
     }
     List<Field> fields =
@@ -110,7 +109,8 @@ final class ResultBinder {
         : new Rel.Compute(input, assignments);
   }
 
-  private Rel limit(Rel input, List<Ordering> order) { RowCounts counts = new RowCounts(limits, scope);
+  private Rel limit(Rel input, List<Ordering> order) {
+    RowCounts counts = new RowCounts(limits, scope);
     Rel rel = input;
     if (limits.withTies() && order.isEmpty()) {
       throw new SqlException(
@@ -134,8 +134,7 @@ final class ResultBinder {
     return limited ? new Rel.Limit(rel, offset, count) : rel;
   }
 
-  private Rel limitByNumbering(
-      Rel input, List<Ordering> order, RowCounts counts) {
+  private Rel limitByNumbering(Rel input, List<Ordering> order, RowCounts counts) {
     Variable position = new Variable("position", SqlType.BIGINT);
     Rel rel =
         Windows.numbering(input, "row_number", new Windows.Arrangement(List.of(), order), position);
@@ -147,6 +146,4 @@ final class ResultBinder {
     return new Rel.Sort(
         counts.keep(rel, position, rank), List.of(new Ordering(position, false, false)));
   }
-
-  
 }

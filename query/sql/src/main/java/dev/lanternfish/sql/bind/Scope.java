@@ -39,8 +39,6 @@ record Scope(
     return new Scope(other, outer, source, level, clause);
   }
 
-  
-
   Typing typing() {
     return environment.typing();
   }
@@ -154,7 +152,6 @@ record Scope(
   private Term read(Field field, Scope owner) {
     for (Scope passed = this; passed != owner; passed = requireNonNull(passed.outer)) {
       passed.level.noteReference(false);
-      
     }
     owner.level.noteReference(true);
     Term value = findings().read(field);

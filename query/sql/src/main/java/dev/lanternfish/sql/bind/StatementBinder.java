@@ -29,8 +29,7 @@ public final class StatementBinder {
       DataStatement statement,
       List<SqlType> declared) {
     Parameters.Inferred parameters = new Parameters.Inferred(declared);
-    BoundStatement bound =
-        bind(statement, Environment.start(catalog, context, parameters));
+    BoundStatement bound = bind(statement, Environment.start(catalog, context, parameters));
     boolean hasRows = statement instanceof DataStatement.Query;
     return new Description(
         parameters.types(), hasRows ? ((BoundStatement.Rows) bound).columns() : List.of());

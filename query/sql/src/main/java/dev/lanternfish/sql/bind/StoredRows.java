@@ -7,7 +7,6 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import dev.lanternfish.sql.syntax.FromItem.Alias;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values the table's columns, in order
  */
-record StoredRows(Target target, Source source, List<Term> values, Variable file, Variable position) {
+record StoredRows(
+    Target target, Source source, List<Term> values, Variable file, Variable position) {
   static StoredRows scan(Target target, FromItem.@Nullable Alias alias) {
     Output columns = TableBinder.scan(target.table().source());
     Rel.Scan scan = (Rel.Scan) columns.rel();
     Variable file = new Variable("file", SqlType.TEXT);
     Variable position = new Variable("position", SqlType.BIGINT);
     Rel placed =
-        new Rel.Scan(scan.source(), Terms.concat(scan.variables(), List.of(file, position)),
+        new Rel.Scan(
+            scan.source(),
+            Terms.concat(scan.variables(), List.of(file, position)),
             Terms.concat(scan.positions(), List.of(Scan.FILE_PATH, Scan.ROW_POSITION)));
     Source source = Source.of(columns.over(placed), target.table().name(), alias);
     return new StoredRows(target, source, columns.values(), file, position);

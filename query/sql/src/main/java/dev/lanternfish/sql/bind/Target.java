@@ -1,13 +1,12 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.plan.logical.Rel;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
@@ -111,7 +110,9 @@ record Target(Environment environment, Relation.Table table) {
     Rel over(Rel rows, Term condition) {
       Rel joined = rows;
       for (Rel subquery : subqueries) {
-        joined = new Rel.Join(JoinKind.SINGLE, joined, subquery, Terms.coalesce(List.of(condition, Terms.FALSE)));
+        joined =
+            new Rel.Join(
+                JoinKind.SINGLE, joined, subquery, Terms.coalesce(List.of(condition, Terms.FALSE)));
       }
       return joined;
     }
@@ -129,7 +130,8 @@ record Target(Environment environment, Relation.Table table) {
           subqueries.add(QueryBinder.typed(part.query(), scope).computed());
         }
         if (subqueries.getLast().fields().size() != part.width()) {
-          throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
         }
         value = assign(environment, column, subqueries.getLast().values().get(part.index()));
       } else {
@@ -140,9 +142,10 @@ record Target(Environment environment, Relation.Table table) {
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
     }
-    return new Assignments(values, subqueries.stream().map(Output::rel).toList()); }
+    return new Assignments(values, subqueries.stream().map(Output::rel).toList());
+  }
 
- private Term checked(ColumnDefinition column, Term value) {
+  private Term checked(ColumnDefinition column, Term value) {
     if (!column.notNull()) {
       return value;
     }

@@ -10,7 +10,6 @@ import dev.lanternfish.expr.Casts;
 import dev.lanternfish.expr.ConstantFolder;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.Signature;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -116,7 +115,7 @@ final class Typing {
   }
 
   Rel.Generator generator(String function, List<Term> arguments) {
-    
+
     Signature signature = resolve(function, arguments);
     return new Rel.Generator(
         function,
@@ -136,8 +135,6 @@ final class Typing {
     }
     return key;
   }
-
-  
 
   private static boolean isOrderable(Term term) {
     return dev.lanternfish.expr.key.Ordering.isOrderable(term.type());

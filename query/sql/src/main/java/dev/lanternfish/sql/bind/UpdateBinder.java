@@ -18,7 +18,8 @@ final class UpdateBinder {
   private final Scope scope;
   private final Term where;
 
-  private UpdateBinder(Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
+  private UpdateBinder(
+      Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
     Scope outer = CommonTable.define(change.with(), root);
     Target target = Target.of(change, outer.environment());
     target.check(privilege);
@@ -29,17 +30,26 @@ final class UpdateBinder {
   }
 
   static BoundStatement update(Change.Update update, Scope root) {
-    UpdateBinder binder = new UpdateBinder(update, update.from(), update.where(), root, Privilege.UPDATE);
+    UpdateBinder binder =
+        new UpdateBinder(update, update.from(), update.where(), root, Privilege.UPDATE);
     Target target = binder.rows.target();
     Target.Assignments assigned = target.assignments(update.assignments(), binder.scope);
     List<Term> newRow =
-        Streams.zip(target.columns().stream(), binder.rows.values().stream(), assigned.values()::getOrDefault).toList();
+        Streams.zip(
+                target.columns().stream(),
+                binder.rows.values().stream(),
+                assigned.values()::getOrDefault)
+            .toList();
     return binder.rewrite(assigned.over(binder.withOneMatch(), Terms.TRUE), Terms.FALSE, newRow);
   }
 
   static BoundStatement delete(Change.Delete delete, Scope root) {
-    UpdateBinder binder = new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
-    Term chosen = binder.others == Source.NONE ? binder.where : Terms.exists(new Rel.Filter(binder.others.rel(), binder.where));
+    UpdateBinder binder =
+        new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
+    Term chosen =
+        binder.others == Source.NONE
+            ? binder.where
+            : Terms.exists(new Rel.Filter(binder.others.rel(), binder.where));
     return binder.rewrite(new Rel.Filter(binder.rows.all(), chosen), Terms.TRUE, List.of());
   }
 
@@ -52,12 +62,15 @@ final class UpdateBinder {
     return List.of(rows.file(), rows.position());
   }
 
-  /** As in PostgreSQL, a row that matches several rows of FROM takes its values from one of them. */
+  /**
+   * As in PostgreSQL, a row that matches several rows of FROM takes its values from one of them.
+   */
   private Rel withOneMatch() {
     if (others == Source.NONE) {
       return new Rel.Filter(rows.all(), where);
     }
-    Rel pairs = new Rel.Filter(new Rel.Join(JoinKind.INNER, rows.all(), others.rel(), Terms.TRUE), where);
+    Rel pairs =
+        new Rel.Filter(new Rel.Join(JoinKind.INNER, rows.all(), others.rel(), Terms.TRUE), where);
     return Windows.firstOfEach(pairs, new Windows.Arrangement(place(), List.of()));
   }
 }

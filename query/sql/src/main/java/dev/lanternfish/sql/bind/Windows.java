@@ -1,7 +1,6 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -42,8 +41,7 @@ final class Windows {
    *
    * @param overGroups rewrites a term for the input, which may be grouped
    */
-  Rel apply(
-      Rel input, UnaryOperator<Term> overGroups) {
+  Rel apply(Rel input, UnaryOperator<Term> overGroups) {
     Map<Arrangement, List<Rel.WindowValue>> steps = new LinkedHashMap<>();
     calls.forEach(
         (call, variable) -> {
@@ -53,7 +51,7 @@ final class Windows {
             orderBy.add(
                 new Ordering(overGroups.apply(key.value()), key.descending(), key.nullsFirst()));
           }
-          
+
           Rel.Frame frame = call.frame();
           steps
               .computeIfAbsent(

@@ -1,16 +1,10 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.TableColumn;
-import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.Transaction;
-import java.util.Collections;
-import java.util.Optional;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -20,12 +14,17 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.WrittenFile;
 import io.trino.spi.Page;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that write rows, and stages their files in the transaction. */
@@ -88,7 +87,8 @@ public final class Writes {
     return switch (statement) {
       case BoundStatement.Rows bound -> plan(bound.query(), null);
       case BoundStatement.Append bound -> plan(bound.query(), table(bound.table()).writeTarget());
-      case BoundStatement.Rewrite bound -> plan(bound.changes(), new WriteTarget(changesOf(bound), bound.columns(), ""));
+      case BoundStatement.Rewrite bound ->
+          plan(bound.changes(), new WriteTarget(changesOf(bound), bound.columns(), ""));
     };
   }
 
@@ -154,7 +154,11 @@ public final class Writes {
     Work.Mark before = scope.transaction().mark();
     Transaction staged = scope.transaction().changeTables();
     TableName name = new TableName(SCRATCH_SCHEMA, changesOf(bound));
-    long rows = append(staged.create(name, TableColumn.of(bound.columns()), Map.of()), bound.changes(), Map.of());
+    long rows =
+        append(
+            staged.create(name, TableColumn.of(bound.columns()), Map.of()),
+            bound.changes(),
+            Map.of());
     ScanSource source = staged.table(name).orElseThrow().source();
     scope.transaction().rollbackTo(before);
     return rows == 0 ? Optional.empty() : Optional.of(source);
