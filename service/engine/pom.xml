@@ -26,5 +26,9 @@
       <artifactId>lanternfish-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.unboundid</groupId>
+      <artifactId>unboundid-ldapsdk</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -6,10 +6,17 @@ export function element(tag, properties, ...children) {
   return node;
 }
 
+export const find = (selector) => document.querySelector(selector);
+export const show = (selector, ...nodes) => find(selector)?.replaceChildren(...nodes);
+export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const note = (text) => element("p", { className: "quiet" }, text);
 export const count = (value) => Math.round(value).toLocaleString("en-US");
 export const money = (value) => Number(value).toFixed(value > 0 && value < 1 ? 4 : 2);
 export const megabytes = (bytes) => `${count(bytes / 2 ** 20)} MB`;
+
+export const records = ({ columns, rows }) => rows.map((row) => Object.fromEntries(columns.map((name, i) => [name, row[i]])));
+export const number = (title, name, format = count) => [title, (row) => format(row[name] ?? 0), "number"];
+export const usageColumns = [number("Calls", "calls"), number("Tokens in", "input_tokens"), number("Tokens out", "output_tokens"), number("Cost", "cost", money)];
 
 export function duration(seconds) {
   if (seconds < 90) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;

@@ -51,10 +51,11 @@ function charts(samples) {
   return element(
     "div",
     { className: "charts" },
-    useChart("Requests a second, against the quota", samples, "requestsPerSecond"),
+    useChart(`Requests a second${now.requestsPerSecond.limit ? ", against the quota" : ""}`, samples, "requestsPerSecond"),
     chart("429s a second", count(now.throttledPerSecond), samples, (s) => s.throttledPerSecond),
     chart("Mean latency, ms", now.meanLatencySeconds === null ? "idle" : count(latency(now)), samples, latency),
-    ...ifLimited("Tokens a minute, against the quota", "tokensPerMinute"),
+    ...ifLimited("Requests in the last minute, against the quota", "requestsPerMinute"),
+    ...ifLimited("Tokens in the last minute, against the quota", "tokensPerMinute"),
     ...ifLimited("Requests in flight", "inFlight"),
   );
 }

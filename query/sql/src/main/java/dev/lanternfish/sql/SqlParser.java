@@ -10,6 +10,10 @@ public final class SqlParser {
 
   /** The statements between the semicolons, leaving out empty ones. */
   public static List<Statement> parse(String sql) {
+    return parseScript(sql).stream().map(ParsedStatement::statement).toList();
+  }
+
+  public static List<ParsedStatement> parseScript(String sql) {
     return StatementParser.parseAll(sql);
   }
 }

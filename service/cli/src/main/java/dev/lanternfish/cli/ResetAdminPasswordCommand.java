@@ -1,17 +1,24 @@
 package dev.lanternfish.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Upgrade;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalogs;
+import java.io.PrintWriter;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "reset-admin-password",
     description = "Give admin a new random password, and print it. The cluster may be running.")
 final class ResetAdminPasswordCommand implements Runnable {
+  @Spec @Nullable CommandSpec command;
   @Mixin final StoreOptions options = new StoreOptions();
 
   @Override
@@ -20,6 +27,6 @@ final class ResetAdminPasswordCommand implements Runnable {
     try (ObjectStore store = options.open()) {
       Bootstrap.resetAdministrator(Catalogs.openAndUpgrade(store, Upgrade.of(store)), password);
     }
-    System.out.println(password);
+    new PrintWriter(requireNonNull(command).commandLine().getOut(), true).println(password);
   }
 }

@@ -5,25 +5,26 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.access.Logins;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Edit;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.Backend;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
-import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
@@ -61,6 +62,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final Services services;
   private final Jobs jobs;
   private final Sessions sessions;
+  private final Logins logins;
   private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
 
   /** Registers its handlers with {@code rpc}, so make it before the node joins the cluster. */
@@ -74,17 +76,21 @@ public final class Coordinator implements Backend, AutoCloseable {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
     var limits = new DailyLimits(catalog, coordinators, usage, calls);
+    var tables = new Tables(storage, catalog);
+    var audit = new AuditLog(tables, storage, coordinators);
+    logins = new Logins(catalog, audit);
     services =
         new Services(
             cluster,
             catalog,
             storage,
-            new Tables(storage, catalog),
+            tables,
             new Planner(new Planning(storage, cluster.membership())),
             runner,
             calls,
             coordinators,
-            new Activities(coordinators, limits, catalog),
+            new Activities(coordinators, limits, catalog, audit),
+            audit,
             usage,
             limits);
     calls.limitUsers(limits::ceiling);
@@ -130,17 +136,14 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
+    tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::flush));
+    tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
   }
 
   @Override
-  public ScramVerifier verifier(String user) {
-    var catalog = new Draft(services.catalog().snapshot());
-    return catalog
-        .get(Keyspace.ROLES, user)
-        .filter(RoleEntry::login)
-        .map(RoleEntry::password)
-        .orElseGet(() -> ScramVerifier.decoy(Bootstrap.secret(catalog) + user));
+  public Authenticator logins() {
+    return logins;
   }
 
   @Override
@@ -159,26 +162,14 @@ public final class Coordinator implements Backend, AutoCloseable {
     sessions.cancel(key);
   }
 
-  public boolean checkPassword(String user, String password) {
-    return verifier(user).matches(password);
+  /** Opens a session for a user whom {@link #logins} has admitted. */
+  public LocalSession openLocal(String user, String address) {
+    return sessions.openLocal(user, address);
   }
 
-  /**
-   * Runs and commits one statement in a session of its own, for a user whose password the caller
-   * has checked. It blocks, fails with a SqlException, and is cancelled by an interrupt.
-   *
-   * @param maxRows bounds the rows, and the model calls made for them
-   * @param parameters the values of $1, $2 and so on, as text
-   */
-  public QueryResult query(String user, String sql, int maxRows, String... parameters) {
-    return new LocalStatement(sql, maxRows, List.of(parameters))
-        .run(client -> sessions.open(user, Map.of(), client));
-  }
-
-  /** As {@link #query}, for a poll: it returns all rows, and system.queries does not list it. */
-  public QueryResult inspect(String user, String sql, String... parameters) {
-    return new LocalStatement(sql, 0, List.of(parameters))
-        .run(client -> sessions.openUnlisted(user, client));
+  /** As {@link #openLocal}, for polls, which neither system.queries nor system.audit shows. */
+  public LocalSession openUnlisted(String user) {
+    return sessions.openUnlisted(user);
   }
 
   /**
@@ -198,12 +189,27 @@ public final class Coordinator implements Backend, AutoCloseable {
     jobs.close();
     try {
       services.usage().save();
+      services.audit().flush();
     } catch (SqlException e) {
-      LOG.warn("The last seconds of usage were not saved: {}", e.getMessage());
+      LOG.warn("The last seconds of usage and records were not saved: {}", e.getMessage());
     }
   }
 
-  void enforceRevocations() {
+  AuditLog audit() {
+    return services.audit();
+  }
+
+  Sessions sessions() {
+    return sessions;
+  }
+
+  private void tidyRecords() {
+    if (services.coordinators().isKeeper()) {
+      services.audit().maintain(Instant.now());
+    }
+  }
+
+  private void enforceRevocations() {
     services.catalog().snapshot();
     sessions.endRevoked();
     services.activities().cancelRevoked();
@@ -215,7 +221,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     DroppedRelation.forgetBefore(catalog, oldest.minus(Duration.ofDays(1)));
   }
 
-  void cleanUp() {
+  private void cleanUp() {
     if (services.coordinators().isKeeper()) {
       sessions.dropOrphanedRelations();
       Edit forget = Coordinator::forgetDroppedRelations;

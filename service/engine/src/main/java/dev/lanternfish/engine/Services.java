@@ -5,6 +5,7 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.DailyLimits;
 import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
@@ -23,6 +24,7 @@ public record Services(
     ModelCalls calls,
     Coordinators coordinators,
     Activities activities,
+    AuditLog audit,
     UsageLedger usage,
     DailyLimits limits) {
   public Work begin() {

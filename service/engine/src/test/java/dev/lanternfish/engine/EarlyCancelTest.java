@@ -14,6 +14,7 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.pgwire.Client;
@@ -71,7 +72,7 @@ class EarlyCancelTest {
           new NoCalls());
   private boolean statementHasArrived;
   private final Client client =
-      new CollectingClient() {
+      new CollectingClient("test") {
         @Override
         public boolean isQuiet() {
           return !statementHasArrived;

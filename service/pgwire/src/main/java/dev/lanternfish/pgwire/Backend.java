@@ -4,8 +4,7 @@ import java.util.Map;
 
 /** What the protocol server needs from a database. */
 public interface Backend {
-  /** The stored password of a user who may log in, or else a verifier that nothing matches. */
-  ScramVerifier verifier(String user);
+  Authenticator logins();
 
   /**
    * Opens a session for a user who has proved their password.

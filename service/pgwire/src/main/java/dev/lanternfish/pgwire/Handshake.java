@@ -24,6 +24,7 @@ final class Handshake {
   private static final int VERSION_3_0 = 3 << 16;
   private static final int MAX_MESSAGE_BYTES = 10_000;
   private static final int AUTHENTICATION_OK = 0;
+  private static final int CLEARTEXT_PASSWORD = 3;
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
@@ -120,24 +121,31 @@ final class Handshake {
   }
 
   private void authenticate(String user) throws IOException {
+    String address = socket.getInetAddress().getHostAddress();
+    Optional<ScramVerifier> verifier = backend.logins().verifier(user);
+    if (verifier.isPresent()) {
+      exchangeScram(user, address, verifier.get());
+    } else {
+      // The connection is encrypted, or within this machine.
+      sendAuthentication(CLEARTEXT_PASSWORD, "");
+      backend.logins().admit(user, address, awaitPasswordMessage().string());
+    }
+    sendAuthentication(AUTHENTICATION_OK, "");
+  }
+
+  private void exchangeScram(String user, String address, ScramVerifier verifier)
+      throws IOException {
     sendAuthentication(SASL, ScramExchange.NAME + "\0\0");
     Message initial = awaitPasswordMessage();
     if (!initial.string().equals(ScramExchange.NAME)) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unknown SASL mechanism");
     }
-    var scram = new ScramExchange(backend.verifier(user), initial.text(initial.integer()));
+    var scram = new ScramExchange(verifier, initial.text(initial.integer()));
     sendAuthentication(SASL_CONTINUE, scram.serverFirst());
     Message proof = awaitPasswordMessage();
-    String serverFinal =
-        scram
-            .serverFinal(proof.text(proof.body().remaining()))
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.INVALID_PASSWORD,
-                        "password authentication failed for user \"" + user + "\""));
-    sendAuthentication(SASL_FINAL, serverFinal);
-    sendAuthentication(AUTHENTICATION_OK, "");
+    Optional<String> serverFinal = scram.serverFinal(proof.text(proof.body().remaining()));
+    backend.logins().admit(user, address, serverFinal.isPresent());
+    sendAuthentication(SASL_FINAL, serverFinal.orElseThrow());
   }
 
   private void sendAuthentication(int code, String data) {
@@ -149,7 +157,7 @@ final class Handshake {
     out.flush();
     Message message = Message.read((char) in.readUnsignedByte(), in, MAX_MESSAGE_BYTES);
     if (message.type() != 'p') {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a password message");
     }
     return message;
   }

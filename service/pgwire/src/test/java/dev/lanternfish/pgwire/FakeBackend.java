@@ -25,7 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Understands a few fixed statements, and records what the protocol server asks of it. */
-final class FakeBackend implements Backend {
+final class FakeBackend implements Backend, Authenticator {
   static final String PASSWORD = "pässword";
   private static final ScramVerifier VERIFIER = ScramVerifier.of(PASSWORD);
   private static final CancelKey KEY = new CancelKey(7, 42);
@@ -36,8 +36,26 @@ final class FakeBackend implements Backend {
   private final BlockingQueue<SqlException> stops = new LinkedBlockingQueue<>();
 
   @Override
-  public ScramVerifier verifier(String user) {
-    return user.equals("ana") ? VERIFIER : ScramVerifier.decoy(user);
+  public Authenticator logins() {
+    return this;
+  }
+
+  @Override
+  public Optional<ScramVerifier> verifier(String user) {
+    return Optional.of(user.equals("ana") ? VERIFIER : ScramVerifier.decoy(user));
+  }
+
+  @Override
+  public void admit(String user, String address, boolean proved) {
+    if (!proved) {
+      throw new SqlException(
+          SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+    }
+  }
+
+  @Override
+  public void admit(String user, String address, String password) {
+    admit(user, address, password.equals(PASSWORD));
   }
 
   @Override

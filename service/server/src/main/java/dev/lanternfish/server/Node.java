@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
       coordinator.start(config.secrets().adminPassword());
       own(sql).serve(coordinator);
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
-      endpoints.serveConsole(new Console(coordinator, history, cluster.membership()));
+      endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
     endpoints.readyWhile(() -> cluster.membership().member(config.name()).isPresent());
     LOG.info(

@@ -107,6 +107,11 @@ public final class Transaction implements AutoCloseable {
             true));
   }
 
+  /** Reads no file, so it also serves a damaged table. */
+  public boolean contains(TableName name) {
+    return view.contains(TableEntry.key(name));
+  }
+
   public Optional<Table> table(TableName name) {
     return find(name).map(entry -> new Table(entry, storage.metadata(), names));
   }

@@ -2,8 +2,11 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.ParsedStatement;
+import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
+import dev.lanternfish.sql.statement.ModelStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.sql.syntax.Change;
@@ -44,12 +47,12 @@ public final class StatementParser {
     this.schemas = new SchemaParser(tokens, queries, this::query);
   }
 
-  public static List<Statement> parseAll(String sql) {
+  public static List<ParsedStatement> parseAll(String sql) {
     StatementParser parser = new StatementParser(sql);
-    List<Statement> statements = new ArrayList<>();
+    List<ParsedStatement> statements = new ArrayList<>();
     while (!parser.tokens.at(Token.Type.END)) {
       if (!parser.tokens.accept(";")) {
-        statements.add(parser.statement());
+        statements.add(parser.withText());
         if (!parser.tokens.atStatementEnd()) {
           throw parser.tokens.syntaxError();
         }
@@ -79,6 +82,26 @@ public final class StatementParser {
   private <T> T toEnd(T parsed) {
     tokens.expect(Token.Type.END);
     return parsed;
+  }
+
+  private ParsedStatement withText() {
+    Token first = tokens.peek();
+    Statement statement = statement();
+    String text = tokens.textFrom(first);
+    boolean secret =
+        statement instanceof AccessStatement.CreateRole
+            || statement instanceof AccessStatement.AlterRole
+            || statement instanceof ModelStatement.CreateGateway
+            || statement instanceof ModelStatement.AlterGateway;
+    return new ParsedStatement(statement, secret ? withoutStrings(text) : text);
+  }
+
+  private static String withoutStrings(String text) {
+    var masked = new StringBuilder(text);
+    Lexer.tokens(text).reversed().stream()
+        .filter(token -> token.type() == Token.Type.STRING)
+        .forEach(token -> masked.replace(token.start(), token.end(), "'***'"));
+    return masked.toString();
   }
 
   private Statement statement() {

@@ -24,6 +24,7 @@ public record ClusterShape(
     NodeMemory workerMemory,
     NodeMemory coordinatorMemory) {
   private static final int MAX_NODES = 200;
+  private static final int CONSOLE_PORT_OFFSET = 10_000;
 
   public ClusterShape {
     checkArgument(
@@ -72,6 +73,12 @@ public record ClusterShape(
 
   public ClusterShape withWorkerMemory(NodeMemory memory) {
     return new ClusterShape(workers, coordinators, port, store, memory, coordinatorMemory);
+  }
+
+  /** The same at each start, so that an open page finds it again. If it is taken, 0 for any. */
+  int consolePort(int coordinator) {
+    int usual = port + coordinator + CONSOLE_PORT_OFFSET;
+    return usual < 65_536 && isFree(usual) ? usual : 0;
   }
 
   private static boolean isFree(int port) {

@@ -71,6 +71,7 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
                 "--run-file=" + runFile()));
     if (role == Role.COORDINATOR) {
       arguments.add("--sql-port=" + (shape.port() + index));
+      arguments.add("--http-port=" + shape.consolePort(index));
     }
     if (shape.store().s3Endpoint() != null) {
       arguments.add("--s3-endpoint=" + shape.store().s3Endpoint());

@@ -1,15 +1,13 @@
 package dev.lanternfish.engine.activity;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.catalog.Draft;
-import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.net.Method;
@@ -43,6 +41,8 @@ public final class Activities {
 
   record Cancel(String id, Principal by) {}
 
+  private record Running(long userId, Origin origin) {}
+
   private record Ended(QueryInfo query, long userId) {}
 
   enum Outcome {
@@ -56,13 +56,15 @@ public final class Activities {
   private final DailyLimits limits;
   private final Catalog catalog;
 
-  /** With the id of each one's user. */
-  private final Map<Activity, Long> running = new ConcurrentHashMap<>();
+  private final AuditLog audit;
+  private final Map<Activity, Running> running = new ConcurrentHashMap<>();
 
   private final Queue<Ended> paid = EvictingQueue.create(HISTORY);
   private final Queue<Ended> free = EvictingQueue.create(HISTORY);
 
-  public Activities(Coordinators coordinators, DailyLimits limits, Catalog catalog) {
+  public Activities(
+      Coordinators coordinators, DailyLimits limits, Catalog catalog, AuditLog audit) {
+    this.audit = audit;
     this.catalog = catalog;
     this.coordinators = coordinators;
     this.limits = limits;
@@ -71,14 +73,10 @@ public final class Activities {
     Metrics.gaugeCollectionSize("lanternfish.statements.running", List.of(), running.keySet());
   }
 
-  /** Lists a statement. Those that are not listed can still be ended. */
-  public void begin(Activity activity) {
-    running.put(
-        activity,
-        new Draft(catalog.cached())
-            .get(Keyspace.ROLES, activity.user())
-            .map(RoleEntry::id)
-            .orElse(-1L));
+  /** Starts to follow a statement. One that was not begun can still be ended, with no record. */
+  public void begin(Activity activity, Origin origin) {
+    long userId = RoleEntry.idOf(new Draft(catalog.cached()), activity.user());
+    running.put(activity, new Running(userId, origin));
   }
 
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
@@ -96,18 +94,22 @@ public final class Activities {
     if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
-    if (running.containsKey(activity)) {
-      remember(activity);
+    if (running.get(activity) instanceof Running(long userId, Origin origin)) {
+      QueryInfo ended = activity.info(coordinators.self().name(), origin.listed());
+      audit.add(StatementRecords.of(ended, activity.needs(), origin, userId));
+      if (origin.listed()) {
+        remember(activity, ended, userId);
+      }
+      running.remove(activity);
     }
     return true;
   }
 
   /** Keeps the figures and lets go of the plan, whose constants may be large. */
-  private void remember(Activity activity) {
-    QueryInfo ended = activity.info(coordinators.self().name(), true);
+  private void remember(Activity activity, QueryInfo ended, long userId) {
     synchronized (this) {
-      (ended.sites().isEmpty() ? free : paid)
-          .add(new Ended(ended, requireNonNull(running.remove(activity))));
+      running.remove(activity);
+      (ended.sites().isEmpty() ? free : paid).add(new Ended(ended, userId));
     }
     String state = ended.state().name().toLowerCase(Locale.ROOT);
     Metrics.counter("lanternfish.statements", "state", state).increment();
@@ -152,7 +154,7 @@ public final class Activities {
 
   private QueryInfo[] listLocal(Listing request) {
     List<Ended> ended;
-    Map<Activity, Long> live;
+    Map<Activity, Running> live;
     synchronized (this) {
       ended = ImmutableList.copyOf(Iterables.concat(paid, free));
       live = Map.copyOf(running);
@@ -163,7 +165,8 @@ public final class Activities {
                 .filter(each -> viewer.oversees(each.query().user(), each.userId()))
                 .map(each -> request.withPlans() ? each.query() : each.query().withoutPlan()),
             live.entrySet().stream()
-                .filter(each -> viewer.oversees(each.getKey().user(), each.getValue()))
+                .filter(each -> each.getValue().origin().listed())
+                .filter(each -> viewer.oversees(each.getKey().user(), each.getValue().userId()))
                 .map(each -> each.getKey().info(coordinators.self().name(), request.withPlans())))
         .toArray(QueryInfo[]::new);
   }

@@ -1,7 +1,10 @@
 package dev.lanternfish.engine.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lanternfish.engine.settings.Options;
 import dev.lanternfish.engine.settings.Quantities;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -10,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code ALTER SYSTEM} sets for the whole cluster. */
 public enum ClusterSetting {
-  USERS_MAY_SHARE("on", value -> Quantities.choice(value, "on", "off"));
+  USERS_MAY_SHARE("on", value -> Quantities.choice(value, "on", "off")),
+  AUDIT_RETENTION("90d", value -> Quantities.print(Quantities.duration(value, ChronoUnit.DAYS))),
+  LDAP_URL("", ClusterSetting::ldapUrl),
+  LDAP_USER_DN("", ClusterSetting::userDn),
+  LDAP_GROUP_BASE("", UnaryOperator.identity()),
+  LDAP_CA_FILE("", UnaryOperator.identity());
 
   private static final Keyspace<String> KEYSPACE = Keyspace.of("cluster setting", String.class);
 
@@ -47,5 +55,18 @@ public enum ClusterSetting {
     } else if (catalog.contains(KEYSPACE, sqlName())) {
       catalog.remove(KEYSPACE, sqlName());
     }
+  }
+
+  /** Passwords travel over it, so it is plain only within the machine. */
+  private static String ldapUrl(String value) {
+    checkArgument(
+        value.matches("(ldaps://[\\w.-]+|ldap://(localhost|127\\.0\\.0\\.1))(:\\d{1,5})?/?"),
+        "expected ldaps://host[:port], or ldap:// on loopback");
+    return value;
+  }
+
+  private static String userDn(String value) {
+    checkArgument(value.contains("{user}"), "expected a name with {user} in it");
+    return value;
   }
 }

@@ -26,6 +26,15 @@ public record RoleEntry(
   /** The one option of {@code ALTER USER ... SET} that is a limit, and not a default. */
   public static final String DAILY_MODEL_COST = "daily_model_cost";
 
+  /** The id of the role that now has this name, or else one that no role has. */
+  public static long idOf(Draft catalog, String name) {
+    return catalog.get(Keyspace.ROLES, name).map(RoleEntry::id).orElse(-1L);
+  }
+
+  public static boolean isReserved(String name) {
+    return name.equals(Access.PUBLIC) || name.startsWith("pg_");
+  }
+
   public static RoleEntry named(String name) {
     long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     return new RoleEntry(name, id, false, false, null, Set.of(), null, Settings.DEFAULT);

@@ -186,6 +186,5 @@ public final class Work implements AutoCloseable {
         require(catalog -> each.need().check(catalog, Principal.of(catalog, each.user())));
       }
     }
-    statementNeeds.clear();
   }
 }

@@ -92,7 +92,7 @@ public final class AccessCommands {
 
   private String create(CreateRole create) {
 
-    if (create.name().equals(Access.PUBLIC) || create.name().startsWith("pg_")) {
+    if (RoleEntry.isReserved(create.name())) {
       throw new SqlException(
           SqlState.RESERVED_NAME, "role name \"" + create.name() + "\" is reserved");
     }

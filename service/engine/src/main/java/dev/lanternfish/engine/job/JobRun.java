@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
@@ -50,7 +51,7 @@ final class JobRun {
     races = new TargetRaces(services.catalog(), job);
     activity =
         new Activity(job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
-    services.activities().begin(activity);
+    services.activities().begin(activity, Origin.ofJob(definition.settings()));
     thread = Thread.ofVirtual().name("job-" + job.name()).unstarted(() -> run(fresh));
     thread.start();
   }

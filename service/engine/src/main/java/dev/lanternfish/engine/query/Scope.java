@@ -37,7 +37,12 @@ public record Scope(
    */
   public void require(Need need) {
     Draft definitions = caller.definitions();
-    need.check(definitions, Principal.of(definitions, user()));
+    Principal principal = Principal.of(definitions, user());
+    if (!need.isMet(definitions, principal)) {
+      // For the record of the refusal.
+      activity.need(need);
+      need.check(definitions, principal);
+    }
     transaction().need(user(), need);
     // What rests on the transaction's own changes cannot be checked from outside it.
     var committed = new Draft(services.catalog().cached());

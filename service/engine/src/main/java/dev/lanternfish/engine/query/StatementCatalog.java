@@ -18,6 +18,7 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.engine.system.CatalogFunctions;
+import dev.lanternfish.engine.system.RecordViews;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.CatalogView;
@@ -111,7 +112,10 @@ public final class StatementCatalog implements CatalogView {
   private Relation relationAt(QualifiedName name) {
     Optional<BuiltInTable<?>> builtIn = BuiltInTables.find(name);
     if (builtIn.isPresent()) {
-      return readOnly(name, builtIn.get().source());
+      return RecordViews.query(name, scope.principal())
+          .filter(_ -> records().isPresent())
+          .<Relation>map(sql -> new Relation.View(name, List.of(), sql))
+          .orElseGet(() -> readOnly(name, builtIn.get().source()));
     }
     RelationEntry entry = entry(name);
     return switch (entry.body()) {
@@ -123,7 +127,16 @@ public final class StatementCatalog implements CatalogView {
     };
   }
 
-  private static Relation readOnly(QualifiedName name, ScanSource source) {
+  private Optional<ScanSource> records() {
+    return Optional.ofNullable(
+        scope
+            .caller()
+            .pinnedFiles()
+            .computeIfAbsent(
+                RecordViews.RECORDS.toString(), _ -> scope.services().audit().read().orElse(null)));
+  }
+
+  private static Relation.Table readOnly(QualifiedName name, ScanSource source) {
     return new Relation.Table(name, definitions(source.columns()), source);
   }
 
@@ -186,6 +199,9 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public CatalogView insideView(Relation.View inner) {
+    if (BuiltInTables.find(inner.name()).isPresent()) {
+      return new RecordsCatalog(this, readOnly(RecordViews.RECORDS, records().orElseThrow()));
+    }
     return new StatementCatalog(scope, entry(inner.name()), effects);
   }
 

@@ -49,24 +49,17 @@ final class Dispatcher {
     this.client = client;
   }
 
-  /**
-   * The text under which system.queries lists a statement. Only those that can run for long are
-   * listed, which keeps passwords and gateways' options out.
-   */
-  static Optional<String> listedText(Statement statement) {
-    return Optional.ofNullable(
-        switch (statement) {
-          case DataStatement data -> data.sql();
-          case UtilityStatement.CopyFrom copy -> "COPY " + copy.table() + " FROM ...";
-          case UtilityStatement.CopyTo copy -> "COPY (" + copy.query().sql() + ") TO ...";
-          case UtilityStatement.Explain explain ->
-              (explain.analyze() ? "EXPLAIN ANALYZE " : "EXPLAIN ") + explain.statement().sql();
-          case SchemaStatement.AlterRelation alter ->
-              "ALTER " + alter.kind() + " " + alter.name() + " ...";
-          case SchemaStatement.Compact compact -> "OPTIMIZE " + compact.name();
-          case JobStatement.WaitForJob wait -> "WAIT FOR JOB " + wait.name();
-          default -> null;
-        });
+  /** Whether system.queries lists a statement, as it does those that can run for long. */
+  static boolean isListed(Statement statement) {
+    return switch (statement) {
+      case DataStatement _,
+          SchemaStatement.AlterRelation _,
+          SchemaStatement.Compact _,
+          JobStatement.WaitForJob _ ->
+          true;
+      case UtilityStatement utility -> !(utility instanceof UtilityStatement.CancelQuery);
+      default -> false;
+    };
   }
 
   /** Finds a statement's parameter types and columns, and changes nothing. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -22,8 +24,8 @@ import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.SqlParser;
-import dev.lanternfish.sql.statement.Statement;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -31,13 +33,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: its prepared statements, its portals and its transaction. */
 final class EngineSession implements Session, Caller, TransactionBlock.Host {
   /** A null statement is an empty query. */
-  record Prepared(@Nullable Statement statement, Signature signature) {}
+  record Prepared(@Nullable ParsedStatement parsed, Signature signature) {}
 
   private final Services services;
   private final Login login;
@@ -84,24 +87,32 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void query(String sql) {
+    query(sql, Long.MAX_VALUE, _ -> {});
+  }
+
+  /** Runs a script, and stops each of its queries after so many rows. */
+  void query(String sql, long maxRows, Consumer<Activity> afterEach) {
     requestBegun();
     statements.remove("");
     portals.remove("");
-    List<Statement> script = SqlParser.parse(sql);
+    List<ParsedStatement> script = SqlParser.parseScript(sql);
     if (script.isEmpty()) {
       client.emptyQuery();
     }
-    for (Iterator<Statement> rest = script.iterator(); rest.hasNext(); ) {
-      Statement statement = rest.next();
-      transaction.checkMayRun(statement);
-      runner.run(new Portal(statement, List.of(), null), Long.MAX_VALUE, () -> !rest.hasNext());
+    for (Iterator<ParsedStatement> rest = script.iterator(); rest.hasNext(); ) {
+      var portal = new Portal(rest.next(), List.of(), null);
+      transaction.checkMayRun(portal.statement());
+      runner.run(portal, maxRows, () -> !rest.hasNext());
+      runner.end(portal);
+      afterEach.accept(requireNonNull(portal.activity()));
     }
+    runner.commitIfImplicit();
   }
 
   @Override
   public void prepare(String name, String sql, List<SqlType> declaredTypes) {
     requestBegun();
-    List<Statement> script = SqlParser.parse(sql);
+    List<ParsedStatement> script = SqlParser.parseScript(sql);
     if (script.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -111,8 +122,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       statements.add(name, new Prepared(null, signature));
       return;
     }
-    Statement statement = script.getFirst();
-    transaction.checkMayRun(statement);
+    ParsedStatement statement = script.getFirst();
+    transaction.checkMayRun(statement.statement());
     statements.add(name, new Prepared(statement, runner.describe(statement, declaredTypes)));
   }
 
@@ -126,10 +137,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       String portal, String statement, List<Expr.Constant> parameters, List<Format> formats) {
     requestBegun();
     Prepared prepared = statements.get(statement);
-    transaction.checkMayRun(prepared.statement());
+    if (prepared.parsed() != null) {
+      transaction.checkMayRun(prepared.parsed().statement());
+    }
     RowShape shape =
         prepared.signature().columns().map(columns -> new RowShape(columns, formats)).orElse(null);
-    portals.add(portal, new Portal(prepared.statement(), parameters, shape));
+    portals.add(portal, new Portal(prepared.parsed(), parameters, shape));
   }
 
   @Override

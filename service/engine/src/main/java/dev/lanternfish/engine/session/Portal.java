@@ -6,6 +6,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.pgwire.RowShape;
+import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.List;
 import java.util.Optional;
@@ -14,23 +15,30 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameters, and how far it has run. */
 final class Portal {
   private final @Nullable Statement statement;
+  private final String text;
   private final List<Expr.Constant> parameters;
   private final @Nullable RowShape shape;
   private @Nullable Activity activity;
   private @Nullable Cursor cursor;
 
   /**
-   * @param statement null for an empty query
+   * @param parsed null for an empty query
    * @param shape what the client was told of the rows, if it has been
    */
-  Portal(@Nullable Statement statement, List<Expr.Constant> parameters, @Nullable RowShape shape) {
-    this.statement = statement;
+  Portal(
+      @Nullable ParsedStatement parsed, List<Expr.Constant> parameters, @Nullable RowShape shape) {
+    this.statement = parsed == null ? null : parsed.statement();
+    this.text = parsed == null ? "" : parsed.text();
     this.parameters = parameters;
     this.shape = shape;
   }
 
   @Nullable Statement statement() {
     return statement;
+  }
+
+  String text() {
+    return text;
   }
 
   List<Expr.Constant> parameters() {

@@ -8,6 +8,8 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.Origin;
+import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.Scope;
@@ -17,8 +19,12 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.StaleStatementException;
+import dev.lanternfish.sql.ParsedStatement;
+import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TransactionStatement;
 import io.trino.spi.Page;
 import java.time.ZoneId;
 import java.util.List;
@@ -148,8 +154,9 @@ final class PortalRunner {
   }
 
   /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */
-  Session.Signature describe(Statement statement, List<SqlType> declaredTypes) {
-    var activity = new Activity(session.user(), "");
+  Session.Signature describe(ParsedStatement parsed, List<SqlType> declaredTypes) {
+    Statement statement = parsed.statement();
+    var activity = new Activity(session.user(), parsed.text());
     Future<?> timeout =
         activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
     current = activity;
@@ -162,6 +169,11 @@ final class PortalRunner {
                       session.startStatement(activity, List.of()), statement, declaredTypes));
       checkNotStopped();
       return signature;
+    } catch (SqlException e) {
+      // It will never run, so this is its record.
+      follow(activity, statement, false);
+      activities.end(activity, e);
+      throw e;
     } finally {
       timeout.cancel(false);
       current = null;
@@ -264,13 +276,26 @@ final class PortalRunner {
   }
 
   private Activity begin(Portal portal, Statement statement) {
-    Optional<String> text = Dispatcher.listedText(statement);
-    var activity = new Activity(session.user(), text.orElse(""));
-    if (listing && text.isPresent()) {
-      activities.begin(activity);
+    var activity = new Activity(session.user(), portal.text());
+    if (!(statement instanceof SessionStatement || statement instanceof TransactionStatement)) {
+      follow(activity, statement, Dispatcher.isListed(statement));
     }
     portal.start(activity);
     return activity;
+  }
+
+  private void follow(Activity activity, Statement statement, boolean listed) {
+    if (listing) {
+      activities.begin(
+          activity,
+          new Origin(
+              statement instanceof AccessStatement
+                  ? AuditRecord.Event.GRANT
+                  : AuditRecord.Event.STATEMENT,
+              client.address(),
+              session.settings().get(Setting.QUERY_TAG),
+              listed));
+    }
   }
 
   private Result open(Portal portal, Statement statement, long maxRows) {

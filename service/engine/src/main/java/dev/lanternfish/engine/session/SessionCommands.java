@@ -11,6 +11,7 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.statement.SessionStatement;
 import java.util.Arrays;
 import java.util.List;
@@ -99,7 +100,9 @@ final class SessionCommands {
 
   private Result declare(Scope scope, SessionStatement.DeclareCursor declare) {
     transaction.requireExplicit("DECLARE CURSOR");
-    var portal = new Portal(declare.query(), scope.parameters(), null);
+    var portal =
+        new Portal(
+            new ParsedStatement(declare.query(), declare.query().sql()), scope.parameters(), null);
     session.portals().add(declare.name(), portal);
     session.runner().declare(portal, declare.query());
     return new Result.Command("DECLARE CURSOR");

@@ -67,11 +67,20 @@ public final class Sessions {
     return create(user, startup, client);
   }
 
-  /** A session whose statements stay out of system.queries. */
-  public Session openUnlisted(String user, Client client) {
-    EngineSession session = create(user, Map.of(), client);
+  public LocalSession openLocal(String user, String address) {
+    var client = new CollectingClient(address);
+    Map<String, String> startup = Map.of("application_name", "console", "progress_interval", "0");
+    return new LocalSession(create(user, startup, client), client);
+  }
+
+  /** A session for polling, which leaves no record. */
+  public LocalSession openUnlisted(String user) {
+    var client = new CollectingClient("");
+    Map<String, String> startup =
+        Map.of("application_name", "console poll", "statement_timeout", "20s", "TimeZone", "UTC");
+    EngineSession session = create(user, startup, client);
     session.runner().stopListing();
-    return session;
+    return new LocalSession(session, client);
   }
 
   private synchronized EngineSession create(

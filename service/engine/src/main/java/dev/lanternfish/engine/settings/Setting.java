@@ -29,6 +29,7 @@ public enum Setting {
   JIT("jit", "off", SettingValues::onOff),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256")),
   SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+  QUERY_TAG("query_tag", "", UnaryOperator.identity()),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
   TIME_ZONE("TimeZone", "UTC", SettingValues::timeZone),
   CLIENT_ENCODING("client_encoding", "UTF8", SettingValues::encoding),

@@ -26,6 +26,7 @@ public final class BuiltInTables {
                   SystemTables.all(),
                   DefinitionTables.all(),
                   AccessTables.all(),
+                  RecordViews.all(),
                   RelationLookups.all(),
                   PgRelations.all(),
                   PgDependencies.all(),

@@ -12,6 +12,7 @@ import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.scheduler.Execution;
@@ -35,13 +36,13 @@ import org.jspecify.annotations.Nullable;
  * A coordinator whose plans give no rows and end when the test says so. It runs none of its
  * periodic tasks, so it learns of a change only when it is told or reads the catalog for a commit.
  */
-final class ScriptedCoordinator implements AutoCloseable {
+public final class ScriptedCoordinator implements AutoCloseable {
   final Catalog catalog;
   private final BlockingQueue<Plan> started = new LinkedBlockingQueue<>();
   private final Transport transport = new Transport("test", 1);
   private final RpcServer rpc;
   private final ControlPlane cluster;
-  private final Coordinator coordinator;
+  public final Coordinator coordinator;
 
   /** One that has been started. */
   static final class Plan implements Execution {
@@ -84,7 +85,7 @@ final class ScriptedCoordinator implements AutoCloseable {
     public void close() {}
   }
 
-  ScriptedCoordinator(String name, ObjectStore store) {
+  public ScriptedCoordinator(String name, ObjectStore store) {
     catalog = new Catalog(store);
     rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "secret"));
     Member self = new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0);
@@ -113,8 +114,10 @@ final class ScriptedCoordinator implements AutoCloseable {
   }
 
   /** Runs a statement that needs no plan of its own. */
-  void run(String sql) {
-    coordinator.query(Bootstrap.ADMINISTRATOR, sql, 0);
+  public void run(String sql) {
+    try (LocalSession session = coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query(sql);
+    }
   }
 
   Plan nextPlan() throws InterruptedException {

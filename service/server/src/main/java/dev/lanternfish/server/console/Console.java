@@ -3,6 +3,7 @@ package dev.lanternfish.server.console;
 import com.google.common.io.Resources;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.net.Rpc;
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
 import java.io.IOException;
@@ -18,15 +19,28 @@ public final class Console implements Function<Request, Response> {
   private final IcebergEndpoint iceberg;
   private final Map<String, Response> files =
       Map.of(
-          "/", file("index.html", "text/html; charset=utf-8"),
-          "/console.css", file("console.css", "text/css"),
-          "/icon.svg", file("icon.svg", "image/svg+xml"),
-          "/console.js", file("console.js", "text/javascript"),
-          "/elements.js", file("elements.js", "text/javascript"),
-          "/gateways.js", file("gateways.js", "text/javascript"));
+          "/",
+          file("index.html", "text/html; charset=utf-8"),
+          "/console.css",
+          file("console.css", "text/css"),
+          "/icon.svg",
+          file("icon.svg", "image/svg+xml"),
+          "/console.js",
+          file("console.js", "text/javascript"),
+          "/elements.js",
+          file("elements.js", "text/javascript"),
+          "/api.js",
+          file("api.js", "text/javascript"),
+          "/query.js",
+          file("query.js", "text/javascript"),
+          "/work.js",
+          file("work.js", "text/javascript"),
+          "/gateways.js",
+          file("gateways.js", "text/javascript"));
 
-  public Console(Coordinator coordinator, GatewayHistory history, Membership membership) {
-    api = new ConsoleApi(coordinator, history, new MissingNodes(membership));
+  public Console(Coordinator coordinator, GatewayHistory history, Membership membership, Rpc rpc) {
+    var overview = new Overview(coordinator, history, new MissingNodes(membership));
+    api = new ConsoleApi(coordinator, overview, membership, rpc);
     iceberg = new IcebergEndpoint(coordinator);
   }
 

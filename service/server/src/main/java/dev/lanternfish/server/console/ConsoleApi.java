@@ -1,151 +1,193 @@
 package dev.lanternfish.server.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinator;
-import dev.lanternfish.engine.QueryResult;
+import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
+import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What the console's page asks for. All of it is SQL run as the signed-in user, so their grants
- * apply.
+ * What the console's page asks for. A sign-in is a session on one coordinator, which its token
+ * names. Any other passes the call on, so a load balancer may send it anywhere.
  */
 final class ConsoleApi {
-  private static final int MAX_ROWS = 500;
+  private static final Method<Call, Reply> CALL =
+      new Method<>("console.call", Call.class, Reply.class);
+  private static final int UNAUTHORIZED = 401;
 
-  private static final String JOBS =
-      """
-      SELECT name, query_id, user_name, state, left(sql, 300) AS sql, progress, rows_done AS rows, failed_rows, calls, cost,
-             extract(epoch FROM coalesce(ended_at, now()) - submitted_at) AS seconds
-      FROM system.jobs ORDER BY ended_at DESC NULLS FIRST, name LIMIT 20""";
-  private static final String STATEMENTS =
-      """
-      SELECT query_id, user_name, state, left(sql, 300) AS sql, progress, greatest(rows, rows_done) AS rows, failed_rows, calls, cost,
-             extract(epoch FROM coalesce(ended_at, now()) - started_at) AS seconds
-      FROM system.queries WHERE job IS NULL AND (ended_at IS NULL OR query_id IN (
-        SELECT query_id FROM system.queries WHERE job IS NULL AND ended_at IS NOT NULL ORDER BY ended_at DESC LIMIT 8))
-      ORDER BY ended_at DESC NULLS FIRST, started_at""";
-  private static final String SPEND =
-      "SELECT * FROM system.usage WHERE day = (now() AT TIME ZONE 'UTC')::date ORDER BY cost DESC, calls DESC";
-  private static final String NODES =
-      "SELECT * FROM system.nodes ORDER BY role, length(name), name";
-  private static final String STATEMENT =
-      """
-      SELECT sql, error, failure_reasons, plan FROM system.queries JOIN system.query_plans USING (query_id)
-      WHERE query_id = $1 ORDER BY started_at DESC LIMIT 1""";
-  private static final String SITES =
-      "SELECT * FROM system.call_sites WHERE query_id = $1 ORDER BY site";
+  record Call(String action, String token, JsonNode body) {}
 
-  private record Rows(
-      List<String> columns, List<List<@Nullable String>> rows, List<String> messages) {}
+  record Reply(int status, JsonNode body) {
+    static Reply ok(Object body) {
+      return new Reply(200, Json.MAPPER.valueToTree(body));
+    }
 
-  /** A new password, or a dropped user, changes the verifier and so ends the sign-in. */
-  private record SignIn(String user, String verifier) {}
+    static Reply error(int status, String message) {
+      return new Reply(status, Json.MAPPER.valueToTree(Map.of("error", message)));
+    }
+  }
+
+  /**
+   * @param password a new one ends the sign-in
+   */
+  private record SignIn(
+      String user, String address, Optional<ScramVerifier> password, QueryBox box) {}
 
   private final Coordinator coordinator;
-  private final GatewayHistory history;
-  private final MissingNodes missingNodes;
+  private final Overview overview;
+  private final Membership membership;
+  private final Rpc rpc;
   private final Cache<String, SignIn> byToken =
-      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(12)).build();
+      Caffeine.newBuilder()
+          .maximumSize(10_000)
+          .expireAfterWrite(Duration.ofHours(12))
+          .scheduler(Scheduler.systemScheduler())
+          .<String, SignIn>evictionListener((_, signIn, _) -> requireNonNull(signIn).box().close())
+          .build();
 
-  ConsoleApi(Coordinator coordinator, GatewayHistory history, MissingNodes missingNodes) {
+  ConsoleApi(Coordinator coordinator, Overview overview, Membership membership, Rpc rpc) {
     this.coordinator = coordinator;
-    this.history = history;
-    this.missingNodes = missingNodes;
+    this.overview = overview;
+    this.membership = membership;
+    this.rpc = rpc;
+    rpc.handleBlocking(CALL, (_, call) -> answer(call));
   }
 
   Response handle(String action, Request request) {
+    Reply reply;
     try {
       JsonNode body = Json.MAPPER.readTree(request.body());
-      if (action.equals("sign-in")) {
-        return signIn(body.path("user").asText(), body.path("password").asText());
-      }
-      String token = request.credentials("Bearer").orElse("");
-      SignIn signIn = byToken.getIfPresent(token);
-      if (signIn == null || !signIn.equals(current(signIn.user))) {
-        return error(401, "Please sign in.");
-      }
-      String user = signIn.user;
-      String id = body.path("id").asText();
-      return switch (action) {
-        case "overview" -> overview(user);
-        case "details" ->
-            Response.json(
-                200,
-                Map.of(
-                    "statement", inspect(user, STATEMENT, id), "sites", inspect(user, SITES, id)));
-        case "query" -> run(user, body.path("sql").asText());
-        case "cancel-statement" -> run(user, "CANCEL QUERY " + quoted(id, "'"));
-        case "cancel-job" -> run(user, "CANCEL JOB " + quoted(id, "\""));
-        case "sign-out" -> {
-          byToken.invalidate(token);
-          yield Response.json(200, Map.of());
-        }
-        default -> error(404, "No such action.");
-      };
+      reply =
+          action.equals("sign-in")
+              ? signIn(body.path("user").asText(), body.path("password").asText(), request.client())
+              : route(new Call(action, request.credentials("Bearer").orElse(""), body));
     } catch (IOException _) {
-      return error(400, "The request is not JSON.");
+      reply = Reply.error(400, "The request is not JSON.");
+    }
+    return Response.json(reply.status(), reply.body());
+  }
+
+  static String describe(SqlException error) {
+    return error.getMessage() + " (SQLSTATE " + error.state().code() + ")";
+  }
+
+  private Reply signIn(String user, String password, String address) {
+    try {
+      coordinator.logins().admit(user, address, password);
+      var box = new QueryBox(coordinator.openLocal(user, address));
+      String token = home(rpc.self()) + UUID.randomUUID();
+      byToken.put(token, new SignIn(user, address, coordinator.logins().verifier(user), box));
+      return Reply.ok(Map.of("token", token));
     } catch (SqlException e) {
-      return error(400, e.getMessage() + " (SQLSTATE " + e.state().code() + ")");
+      return Reply.error(
+          UNAUTHORIZED,
+          e.state() == SqlState.INVALID_PASSWORD ? "Wrong user or password." : describe(e));
     }
   }
 
-  private Response overview(String user) {
-    return Response.json(
-        200,
-        Map.of(
-            "gateways", history.samples(),
-            "jobs", inspect(user, JOBS),
-            "statements", inspect(user, STATEMENTS),
-            "spend", inspect(user, SPEND),
-            "nodes", inspect(user, NODES),
-            "missingNodes", missingNodes.list()));
+  private static String home(Peer coordinator) {
+    return URLEncoder.encode(coordinator.name(), UTF_8) + "/";
   }
 
-  private Response signIn(String user, String password) {
-    if (!coordinator.checkPassword(user, password)) {
-      return error(401, "Wrong user or password.");
+  private Reply route(Call call) {
+    if (call.token().startsWith(home(rpc.self()))) {
+      return answer(call);
     }
-    String token = UUID.randomUUID().toString();
-    byToken.put(token, current(user));
-    return Response.json(200, Map.of("token", token));
+    return membership.members().stream()
+        .filter(member -> member.role() == Member.Role.COORDINATOR)
+        .filter(member -> call.token().startsWith(home(member.peer())))
+        .findFirst()
+        .map(
+            member ->
+                rpc.call(member.peer(), CALL, call)
+                    .exceptionally(_ -> Reply.error(503, member.name() + " is not answering."))
+                    .join())
+        .orElseGet(ConsoleApi::signedOut);
   }
 
-  private SignIn current(String user) {
-    return new SignIn(user, Json.MAPPER.valueToTree(coordinator.verifier(user)).toString());
+  private Reply answer(Call call) {
+    SignIn signIn = byToken.getIfPresent(call.token());
+    if (signIn == null) {
+      return signedOut();
+    }
+    try {
+      Optional<SqlException> termination = signIn.box().session().termination();
+      if (call.action().equals("sign-out")
+          || termination.isPresent()
+          || !signIn.password().equals(coordinator.logins().verifier(signIn.user()))) {
+        byToken.invalidate(call.token());
+        signIn.box().close();
+        return termination
+            .map(reason -> Reply.error(UNAUTHORIZED, "Signed out: " + describe(reason)))
+            .orElseGet(ConsoleApi::signedOut);
+      }
+      return act(signIn, call.action(), call.body());
+    } catch (SqlException e) {
+      return Reply.error(400, describe(e));
+    }
   }
 
-  private Rows inspect(String user, String sql, String... parameters) {
-    return rows(coordinator.inspect(user, sql, parameters));
+  private Reply act(SignIn signIn, String action, JsonNode body) {
+    String id = body.path("id").asText();
+    QueryBox box = signIn.box();
+    return switch (action) {
+      case "overview" -> {
+        Map<String, Object> view =
+            new HashMap<>(
+                overview.read(
+                    signIn.user(), body.path("jobs").asInt(), body.path("statements").asInt()));
+        view.putAll(Map.of("user", signIn.user(), "status", box.session().status()));
+        yield Reply.ok(view);
+      }
+      case "details" -> Reply.ok(overview.details(signIn.user(), id));
+      case "query" ->
+          Reply.ok(
+              box.run(id.isEmpty() ? UUID.randomUUID().toString() : id, body.path("sql").asText()));
+      case "result" -> Reply.ok(box.poll(id));
+      case "stop" -> {
+        box.stop(id);
+        yield Reply.ok(Map.of());
+      }
+      case "cancel-statement" -> runApart(signIn, "CANCEL QUERY " + quoted(id, "'"));
+      case "cancel-job" -> runApart(signIn, "CANCEL JOB " + quoted(id, "\""));
+      default -> Reply.error(404, "No such action.");
+    };
   }
 
-  private Response run(String user, String sql) {
-    return Response.json(200, rows(coordinator.query(user, sql, MAX_ROWS)));
+  /** The query box's session may be busy, or in a failed transaction. */
+  private Reply runApart(SignIn signIn, String sql) {
+    try (LocalSession session = coordinator.openLocal(signIn.user(), signIn.address())) {
+      return Reply.ok(Rows.of(session.query(sql)));
+    }
   }
 
-  private static Rows rows(QueryResult result) {
-    List<String> messages = new ArrayList<>(result.notices());
-    messages.add(result.truncated() ? "The first " + MAX_ROWS + " rows." : result.tag());
-    return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
+  private static Reply signedOut() {
+    return Reply.error(UNAUTHORIZED, "Your session has ended. Please sign in.");
   }
 
   private static String quoted(String text, String quote) {
     return quote + text.replace(quote, quote + quote) + quote;
-  }
-
-  private static Response error(int status, String message) {
-    return Response.json(status, Map.of("error", message));
   }
 }

@@ -9,13 +9,16 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The last half hour of each gateway's traffic, sampled from its owners. */
@@ -29,6 +32,7 @@ public final class GatewayHistory implements AutoCloseable {
   record Sample(
       long epochMillis,
       Use requestsPerSecond,
+      Use requestsPerMinute,
       Use tokensPerMinute,
       Use inFlight,
       double throttledPerSecond,
@@ -91,15 +95,6 @@ public final class GatewayHistory implements AutoCloseable {
     byGateway.keySet().retainAll(gateways);
   }
 
-  private static double requestsPerSecond(Quota quota) {
-    double fromMinute = quota.requestsPerMinute() / 60.0;
-    return quota.requestsPerSecond() == Quota.NONE
-        ? fromMinute
-        : fromMinute == 0
-            ? quota.requestsPerSecond()
-            : Math.min(fromMinute, quota.requestsPerSecond());
-  }
-
   @Override
   public void close() {
     sampler.interrupt();
@@ -107,10 +102,17 @@ public final class GatewayHistory implements AutoCloseable {
 
   private static final class Series {
     final Queue<Sample> samples = EvictingQueue.create(SAMPLES);
+    final Deque<Counted> lastMinute = new ArrayDeque<>();
     Map<Peer, GatewayCounters> last = Map.of();
+
+    /** What was sent in the period that began at a time. */
+    private record Counted(long fromNanos, double requests, double tokens) {}
+
+    private long lastNanos = System.nanoTime();
 
     void add(Quota quota, Map<Peer, GatewayCounters> counters) {
       double requests = 0;
+      double sent = 0;
       double tokens = 0;
       double throttled = 0;
       double replies = 0;
@@ -121,18 +123,26 @@ public final class GatewayHistory implements AutoCloseable {
         if (before != null) {
           double seconds = (now.nanos() - before.nanos()) / 1e9;
           requests += (now.requests() - before.requests()) / seconds;
-          tokens += (now.tokens() - before.tokens()) / seconds;
+          sent += now.requests() - before.requests();
+          tokens += now.tokens() - before.tokens();
           throttled += (now.throttled() - before.throttled()) / seconds;
           replies += now.replies() - before.replies();
           replySeconds += now.replySeconds() - before.replySeconds();
         }
       }
       last = counters;
+      lastMinute.add(new Counted(lastNanos, sent, tokens));
+      lastNanos = System.nanoTime();
+      lastMinute.removeIf(each -> lastNanos - each.fromNanos() > TimeUnit.MINUTES.toNanos(1));
       samples.add(
           new Sample(
               System.currentTimeMillis(),
-              new Use(requests, requestsPerSecond(quota)),
-              new Use(60 * tokens, quota.tokensPerMinute()),
+              new Use(requests, quota.requestsPerSecond()),
+              new Use(
+                  lastMinute.stream().mapToDouble(Counted::requests).sum(),
+                  quota.requestsPerMinute()),
+              new Use(
+                  lastMinute.stream().mapToDouble(Counted::tokens).sum(), quota.tokensPerMinute()),
               new Use(
                   counters.values().stream().mapToDouble(GatewayCounters::open).sum(),
                   quota.maxInFlight()),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.BaseEncoding;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
@@ -57,7 +58,16 @@ final class IcebergEndpoint {
         .credentials("Basic")
         .filter(BaseEncoding.base64()::canDecode)
         .map(encoded -> new String(BaseEncoding.base64().decode(encoded), UTF_8).split(":", 2))
-        .filter(login -> login.length == 2 && coordinator.checkPassword(login[0], login[1]))
+        .filter(login -> login.length == 2 && admits(login[0], request.client(), login[1]))
         .map(login -> login[0]);
+  }
+
+  private boolean admits(String user, String address, String password) {
+    try {
+      coordinator.logins().admit(user, address, password);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 }

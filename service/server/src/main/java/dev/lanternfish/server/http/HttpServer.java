@@ -22,6 +22,7 @@ import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -127,13 +128,12 @@ public final class HttpServer implements AutoCloseable {
         context.close();
         return;
       }
+      InetAddress client = ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
       boolean confidential =
-          context.pipeline().get(SslHandler.class) != null
-              || ((InetSocketAddress) context.channel().remoteAddress())
-                  .getAddress()
-                  .isLoopbackAddress();
+          context.pipeline().get(SslHandler.class) != null || client.isLoopbackAddress();
       Request request =
           new Request(
+              client.getHostAddress(),
               in.method().name(),
               in.uri(),
               in.headers().get(HttpHeaderNames.HOST, ""),

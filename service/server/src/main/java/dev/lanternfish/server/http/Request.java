@@ -5,10 +5,12 @@ import java.util.Optional;
 /**
  * An HTTP request.
  *
+ * @param client its address
  * @param uri the path and query, still encoded
  * @param confidential whether it came over TLS or loopback, and so may carry a password
  */
 public record Request(
+    String client,
     String method,
     String uri,
     String host,

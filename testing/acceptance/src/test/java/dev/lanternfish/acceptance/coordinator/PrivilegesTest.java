@@ -14,10 +14,13 @@ import com.google.common.collect.Iterables;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Case;
 import dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right;
+import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.Statement;
+import java.io.PrintWriter;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -174,6 +177,11 @@ class PrivilegesTest {
       admin.run("GRANT INSERT ON # TO #".replace("#", user));
       session.run("BEGIN ISOLATION LEVEL " + level + "; INSERT INTO " + user + " VALUES (2)");
       admin.run("REVOKE INSERT ON # FROM #".replace("#", user));
+      assertFails(session, "COMMIT", "42501");
+
+      admin.run("GRANT DELETE ON # TO #".replace("#", user));
+      session.run("BEGIN ISOLATION LEVEL " + level + "; DELETE FROM " + user);
+      admin.run("REVOKE DELETE ON # FROM #".replace("#", user));
       assertFails(session, "COMMIT", "42501");
 
       admin.run("ALTER USER " + user + " SUPERUSER");
@@ -370,6 +378,68 @@ class PrivilegesTest {
                           "SELECT FROM system.queries WHERE user_name = 'idler' AND ended_at IS NULL")
                       .isEmpty());
       assertFails(idler, "FETCH 5 FROM c", "25P03");
+    }
+  }
+
+  @Test
+  void theAuditSaysWhoSentWhatToWhichModel() throws Exception {
+    admin.run("CREATE VIEW audited AS SELECT * FROM numbers");
+    try (Sql user = newUser("watched")) {
+      assertThatThrownBy(
+              () -> DriverManager.getConnection(cluster.nodes().jdbcUrl(1), "watched", "x"))
+          .hasFieldOrPropertyWithValue("SQLState", "28P01");
+      assertFails(user, "SELECT * FROM audited", "42501");
+      admin.run("GRANT SELECT ON audited TO watched");
+      user.run("SET query_tag = 'emea'");
+      user.run("SELECT ai_complete('audit ' || id) FROM audited WHERE id <= 3");
+      user.run("SUBMIT JOB tagged AS CREATE TABLE tagged AS SELECT ai_complete('audit job')");
+      user.run("WAIT FOR JOB tagged");
+      assertThat(
+              admin.rows(
+                  """
+                  SELECT concat_ws(' ', event, error_code, relations, models) FROM system.audit
+                  WHERE user_name = 'watched' ORDER BY at LIMIT 4"""))
+          .extracting(List::getFirst)
+          .containsExactly(
+              "login",
+              "refusal 28P01",
+              "refusal 42501 {public.audited} {}",
+              "statement {public.audited,public.numbers} {small}");
+      assertThat(
+              admin.rows(
+                  "SELECT sql FROM system.audit WHERE event = 'grant' AND sql LIKE '%watched%'"))
+          .extracting(List::getFirst)
+          .contains("CREATE USER watched PASSWORD '***'", "GRANT SELECT ON audited TO watched");
+      assertThat(user.rows("SELECT DISTINCT user_name FROM system.audit"))
+          .containsExactly(List.of("watched"));
+      // It would divide by zero on another user's row.
+      user.run("SELECT FROM system.audit WHERE 1 / (length(user_name) - length('admin')) = 9");
+      assertFails(admin, "DELETE FROM system.audit", "0A000");
+    }
+    String history =
+        "SELECT sum(calls) - sum(hedges) FROM system.query_history WHERE query_tag = 'emea' AND cost > 0";
+    await().until(() -> admin.number(history) == 4);
+    cluster.nodes().nodes().get(1).kill();
+    assertThat(admin.number(history)).isEqualTo(4);
+    cluster.nodes().up();
+  }
+
+  @Test
+  void aLostAdministratorPasswordCanBeReset() throws Exception {
+    var printed = new StringWriter();
+    String store = "--store=" + cluster.dir().resolve("store");
+    assertThat(
+            Main.commandLine(new Main())
+                .setOut(new PrintWriter(printed))
+                .execute("reset-admin-password", store))
+        .isZero();
+    try {
+      DriverManager.getConnection(cluster.nodes().jdbcUrl(1), "admin", printed.toString().strip())
+          .close();
+      assertThatThrownBy(cluster::connect).hasFieldOrPropertyWithValue("SQLState", "28P01");
+    } finally {
+      String password = cluster.nodes().clientEnvironment(0).get("PGPASSWORD");
+      admin.run("ALTER USER admin PASSWORD " + Sql.literal(password));
     }
   }
 }

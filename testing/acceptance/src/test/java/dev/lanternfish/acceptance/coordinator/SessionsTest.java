@@ -3,9 +3,11 @@ package dev.lanternfish.acceptance.coordinator;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.inBackground;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -275,6 +277,8 @@ class SessionsTest {
       newest =
           files
               .filter(path -> path.toString().endsWith(".metadata.json"))
+              // The audit records are a table too, and are written in the background.
+              .filter(path -> !contentOf(path.toFile(), UTF_8).contains("query_tag"))
               .max(
                   Comparator.comparingLong(
                       path ->

@@ -3,11 +3,18 @@ package dev.lanternfish.acceptance.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.core.Json;
 import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,13 +33,14 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** Uses the console in Chromium. Each test leaves a picture in target/screenshots. */
 class ConsoleTest {
   private static final OvernightJob JOB =
       new OvernightJob(Tickets.of(60_000, 1, 1, Tickets.Placement.NATURAL));
 
-  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(200);
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 2).withModels(200);
 
   @AutoClose("quit")
   private static final ChromeDriver browser = startBrowser();
@@ -83,7 +91,10 @@ class ConsoleTest {
       eventually(
           () -> assertThat(text("#details")).contains("ai_summarize", "ai_classify", "Plan"));
       click("#details", "Close");
-      click("#jobs", "Cancel");
+      eventually(() -> new Actions(browser).doubleClick(button("#jobs", "Cancel")).perform());
+      eventually(() -> assertThat(text("#confirm")).contains("night's \"work\""));
+      assertThat(sql.rows("SELECT state FROM system.jobs")).containsExactly(List.of("running"));
+      click("#confirm", "Cancel it");
 
       eventually(
           () ->
@@ -141,22 +152,114 @@ class ConsoleTest {
     click("#query", "Stop");
 
     eventually(() -> assertThat(cluster.gateway().stats().tag("stopped").inFlight).isZero());
+    eventually(() -> assertThat(text("#result")).contains("57014"));
+  }
+
+  @Test
+  void runsShareASession() throws Exception {
+    signIn("ana", "her-password");
+    runFor("CREATE TABLE mine AS SELECT id FROM tickets LIMIT 100", "SELECT 100");
+    runFor("BEGIN", "BEGIN");
+    assertThat(text("#status")).contains("In a transaction");
+    runFor("DELETE FROM mine", "DELETE 100");
+    runFor("ROLLBACK", "ROLLBACK");
+    runFor("SELECT 'left: ' || count(*) FROM mine", "left: 100");
+    runFor("SET max_model_calls = 5", "SET");
+    runFor("SELECT ai_complete('limited ' || id) FROM mine", "53400");
+    runFor(
+        "RESET max_model_calls; SELECT *, ai_summarize(body) FROM tickets LIMIT 20", "model calls");
+    assertThat(find("#result tr:nth-child(2)").getSize().getHeight()).isLessThan(300);
+  }
+
+  @Test
+  void aDoubleClickOnRunInsertsOnce() throws Exception {
+    signIn("ana", "her-password");
+    runFor("CREATE TABLE once (id int)", "CREATE TABLE");
+    type("INSERT INTO once VALUES (1)");
+    new Actions(browser).doubleClick(button("#query", "Run")).perform();
+    eventually(() -> assertThat(text("#result")).contains("INSERT 0 1"));
+    runFor("SELECT 'rows: ' || count(*) FROM once", "rows: 1");
+  }
+
+  @Test
+  void signingOutLeavesNothing() throws Exception {
+    cluster.gateway().configure(Map.of("tail_max", "10000s"));
+    signIn("admin", cluster.nodes().clientEnvironment(0).get("PGPASSWORD"));
+    eventually(() -> assertThat(text("#user")).isEqualTo("admin"));
+    run("CREATE TABLE confidential AS SELECT ai_complete('[tag:left] SLOWROW')");
+    eventually(() -> assertThat(text("#statements")).contains("confidential"));
+    click("header", "Sign out");
+    eventually(() -> assertThat(find("#sign-in").isDisplayed()).isTrue());
+    assertThat(browser.getPageSource()).doesNotContain("confidential", "admin");
+    assertThat(find("[name=sql]").getDomProperty("value")).isEmpty();
+    eventually(() -> assertThat(cluster.gateway().stats().tag("left").inFlight).isZero());
+  }
+
+  @Test
+  void eachCallMayGoToAnyCoordinatorAndARepeatedOneRunsOnce() throws Exception {
+    String token =
+        post(0, "sign-in", "", Map.of("user", "ana", "password", "her-password"))
+            .path("token")
+            .asText();
+    post(1, "query", token, Map.of("id", "a", "sql", "CREATE TEMP TABLE t (id int); BEGIN"));
+    for (int coordinator = 0; coordinator < 2; coordinator++) {
+      post(coordinator, "query", token, Map.of("id", "b", "sql", "INSERT INTO t VALUES (1)"));
+    }
+    JsonNode reply = post(1, "query", token, Map.of("id", "c", "sql", "SELECT count(*) FROM t"));
+    assertThat(reply.at("/results/0/rows/0/0").asText()).isEqualTo("1");
+    assertThat(reply.path("status").asText()).isEqualTo("IN_TRANSACTION");
+    post(1, "sign-out", token, Map.of());
+    assertThat(post(0, "overview", token, Map.of()).path("error").asText()).contains("sign in");
+    signIn("ana", "her-password");
+  }
+
+  /** Returns the reply, once it is no longer that the statement is running. */
+  private static JsonNode post(
+      int coordinator, String action, String token, Map<String, String> body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(address(coordinator) + "/api/" + action))
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(body)));
+    try (var http = HttpClient.newHttpClient()) {
+      JsonNode reply =
+          Json.MAPPER.readTree(
+              http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+      return reply.path("running").asBoolean() ? post(coordinator, action, token, body) : reply;
+    }
+  }
+
+  private static String address(int coordinator) throws IOException {
+    return "http://127.0.0.1:" + cluster.nodes().nodes().get(coordinator).status().httpPort();
   }
 
   private static void signIn(String user, String password) throws Exception {
-    browser.get("http://127.0.0.1:" + cluster.nodes().nodes().getFirst().status().httpPort());
+    browser.get(address(0));
     eventually(() -> find("[name=user]").sendKeys(user));
     find("[name=password]").sendKeys(password);
     click("#sign-in", "Sign in");
   }
 
   private static void run(String sql) {
-    eventually(() -> find("[name=sql]").sendKeys(sql));
+    type(sql);
     click("#query", "Run");
   }
 
+  private static void runFor(String sql, String result) {
+    run(sql);
+    eventually(() -> assertThat(text("#result")).contains(result));
+  }
+
+  private static void type(String sql) {
+    eventually(() -> find("[name=sql]").clear());
+    find("[name=sql]").sendKeys(sql);
+  }
+
+  private static WebElement button(String within, String label) {
+    return find(within).findElement(By.xpath(".//button[.='" + label + "']"));
+  }
+
   private static void click(String within, String label) {
-    eventually(() -> find(within).findElement(By.xpath(".//button[.='" + label + "']")).click());
+    eventually(() -> button(within, label).click());
   }
 
   private static WebElement find(String selector) {

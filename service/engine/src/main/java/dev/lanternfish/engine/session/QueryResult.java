@@ -1,5 +1,6 @@
-package dev.lanternfish.engine;
+package dev.lanternfish.engine.session;
 
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,4 +16,5 @@ public record QueryResult(
     List<List<@Nullable String>> rows,
     boolean truncated,
     String tag,
-    List<String> notices) {}
+    List<String> notices,
+    CallStats used) {}

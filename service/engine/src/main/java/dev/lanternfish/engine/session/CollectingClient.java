@@ -1,8 +1,9 @@
-package dev.lanternfish.engine;
+package dev.lanternfish.engine.session;
 
 import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.pgwire.Client;
@@ -17,12 +18,13 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A client in this process, which keeps the results of one statement as text. */
-class CollectingClient implements Client {
+/** A client in this process, which keeps the results of its statements as text. */
+public class CollectingClient implements Client {
   private static final int MAX_NOTICES = 100;
-  private static final long MAX_CHARACTERS = 16 << 20;
+  private static final long MAX_CHARACTERS = 8 << 20;
 
   private final List<List<@Nullable String>> rows = new ArrayList<>();
   private final Queue<String> notices = EvictingQueue.create(MAX_NOTICES);
@@ -31,8 +33,33 @@ class CollectingClient implements Client {
   private boolean truncated;
   private String tag = "";
 
-  synchronized QueryResult result() {
-    return new QueryResult(columns, rows, truncated, tag, List.copyOf(notices));
+  private final String address;
+  private final CompletableFuture<SqlException> disconnected = new CompletableFuture<>();
+
+  public CollectingClient(String address) {
+    this.address = address;
+  }
+
+  /** Completes with the reason when the server ends the session. */
+  CompletableFuture<SqlException> disconnected() {
+    return disconnected;
+  }
+
+  void startRequest() {
+    takeResult(CallStats.ZERO);
+    characters = 0;
+  }
+
+  /** What the last statement sent, which is then forgotten. */
+  synchronized QueryResult takeResult(CallStats used) {
+    var result =
+        new QueryResult(columns, List.copyOf(rows), truncated, tag, List.copyOf(notices), used);
+    columns = List.of();
+    rows.clear();
+    truncated = false;
+    tag = "";
+    notices.clear();
+    return result;
   }
 
   @Override
@@ -51,7 +78,7 @@ class CollectingClient implements Client {
                 ? null
                 : TextFormat.format(columns.get(column).type(), block, position, timeZone)
                     .toStringUtf8();
-        characters += text == null ? 0 : text.length();
+        characters += 4 + (text == null ? 0 : text.length());
         row.add(text);
       }
       rows.add(row);
@@ -95,11 +122,13 @@ class CollectingClient implements Client {
   }
 
   @Override
-  public void disconnect(SqlException reason) {}
+  public void disconnect(SqlException reason) {
+    disconnected.complete(reason);
+  }
 
   @Override
   public String address() {
-    return "console";
+    return address;
   }
 
   @Override

@@ -1,0 +1,50 @@
+package dev.lanternfish.engine.access;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The memberships that a user has from their LDAP groups, as of their last login. Those that an
+ * administrator granted are left alone.
+ */
+record DirectoryRoles(long userId, Set<String> roles) {
+  private static final Keyspace<DirectoryRoles> KEYSPACE =
+      Keyspace.of("directory-roles", DirectoryRoles.class);
+
+  /** A user who has no role yet is given one if any of their groups is a role. */
+  static void update(Draft catalog, String user, Set<String> groups) {
+    Set<String> roles =
+        groups.stream()
+            .filter(
+                group ->
+                    catalog.get(Keyspace.ROLES, group).filter(role -> !role.login()).isPresent()
+                        && !Principal.of(catalog, group).roles().contains(user))
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!catalog.contains(Keyspace.ROLES, user)) {
+      if (roles.isEmpty() || RoleEntry.isReserved(user)) {
+        return;
+      }
+      catalog.put(Keyspace.ROLES, user, RoleEntry.named(user).withAttributes(true, false, null));
+    }
+    RoleEntry role = catalog.require(Keyspace.ROLES, user);
+    Set<String> before =
+        catalog
+            .get(KEYSPACE, user)
+            .filter(last -> last.userId == role.id())
+            .map(DirectoryRoles::roles)
+            .orElse(Set.of());
+    Set<String> granted = Sets.difference(role.memberOf(), before);
+    Set<String> now = new TreeSet<>(Sets.difference(roles, granted));
+    Set<String> all = Sets.union(granted, now);
+    if (!now.equals(before) || !all.equals(role.memberOf())) {
+      catalog.put(Keyspace.ROLES, user, role.withMemberOf(all));
+      catalog.put(KEYSPACE, user, new DirectoryRoles(role.id(), now));
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.lanternfish.engine.access;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.audit.AuditLog;
+import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.pgwire.Authenticator;
+import dev.lanternfish.pgwire.ScramVerifier;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks, throttles and records every login, to SQL, the console or the REST catalog. */
+public final class Logins implements Authenticator {
+  private static final Logger LOG = LoggerFactory.getLogger(Logins.class);
+
+  private final Catalog store;
+  private final AuditLog audit;
+  private final LoginThrottle throttle = new LoginThrottle(System::nanoTime);
+
+  public Logins(Catalog store, AuditLog audit) {
+    this.store = store;
+    this.audit = audit;
+  }
+
+  @Override
+  public Optional<ScramVerifier> verifier(String user) {
+    var catalog = new Draft(store.snapshot());
+    Optional<RoleEntry> role = catalog.get(Keyspace.ROLES, user);
+    if (role.map(RoleEntry::password).isEmpty() && Directory.of(catalog).isPresent()) {
+      return Optional.empty();
+    }
+    return role.filter(RoleEntry::login)
+        .map(RoleEntry::password)
+        .or(() -> Optional.of(ScramVerifier.decoy(Bootstrap.secret(catalog) + user)));
+  }
+
+  @Override
+  public void admit(String user, String address, String password) {
+    admit(
+        user,
+        address,
+        verifier(user)
+            .map(verifier -> verifier.matches(password))
+            .orElseGet(() -> askDirectory(user, password)));
+  }
+
+  @Override
+  public void admit(String user, String address, boolean proved) {
+    Optional<Duration> delay = throttle.delay(user, address, proved);
+    boolean admitted = proved && delay.isPresent();
+    var record =
+        new AuditRecord(
+                admitted ? AuditRecord.Event.LOGIN : AuditRecord.Event.REFUSAL,
+                user,
+                RoleEntry.idOf(new Draft(store.cached()), user))
+            .with(Field.CLIENT, address);
+    delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
+    if (admitted) {
+      audit.add(record);
+      return;
+    }
+    var refusal =
+        new SqlException(
+            delay.isPresent()
+                ? SqlState.INVALID_PASSWORD
+                : SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+            (delay.isPresent()
+                    ? "password authentication failed for user \"%s\""
+                    : "too many failed logins for user \"%s\" from this address: try again shortly")
+                .formatted(user));
+    audit.add(
+        record
+            .with(Field.ERROR_CODE, refusal.state().code())
+            .with(Field.ERROR, refusal.getMessage()));
+    throw refusal;
+  }
+
+  private boolean askDirectory(String user, String password) {
+    Optional<Set<String>> groups;
+    try {
+      groups = Directory.of(new Draft(store.cached())).flatMap(ldap -> ldap.logIn(user, password));
+    } catch (SqlException e) {
+      LOG.warn("The LDAP server could not check a password: {}", String.valueOf(e.getCause()));
+      throw e;
+    }
+    if (groups.isEmpty()) {
+      return false;
+    }
+    Edit update = catalog -> DirectoryRoles.update(catalog, user, groups.get());
+    return new Draft(store.commit(update::changeOf))
+        .get(Keyspace.ROLES, user)
+        .filter(RoleEntry::login)
+        .isPresent();
+  }
+}

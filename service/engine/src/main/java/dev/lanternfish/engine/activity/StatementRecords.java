@@ -1,0 +1,68 @@
+package dev.lanternfish.engine.activity;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.catalog.Need;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Turns a statement that has ended into its lasting record. */
+final class StatementRecords {
+  private StatementRecords() {}
+
+  static AuditRecord of(QueryInfo query, Set<Need> needs, Origin origin, long userId) {
+    Failure failure = query.failure();
+    boolean refused = failure != null && failure.state() == SqlState.INSUFFICIENT_PRIVILEGE;
+    // From the call sites, since a job's totals include its earlier runs, which have their records.
+    CallStats used =
+        query.sites().stream()
+            .map(QueryInfo.SiteUsage::stats)
+            .reduce(CallStats.ZERO, CallStats::plus);
+    Progress progress = query.progress();
+    return new AuditRecord(
+            refused ? AuditRecord.Event.REFUSAL : origin.event(), query.user(), userId)
+        .with(Field.CLIENT, origin.client())
+        .with(Field.QUERY_ID, query.id())
+        .with(Field.SQL, query.sql())
+        .with(Field.RELATIONS, sorted(needs.stream().flatMap(StatementRecords::relations)))
+        .with(Field.MODELS, sorted(query.sites().stream().map(QueryInfo.SiteUsage::model)))
+        .with(Field.STATE, query.state())
+        .with(Field.ERROR_CODE, failure == null ? null : failure.state().code())
+        .with(Field.ERROR, failure == null ? null : failure.message())
+        .with(Field.JOB, query.job())
+        .with(Field.QUERY_TAG, origin.queryTag())
+        .with(Field.STARTED_AT, query.started())
+        .with(Field.ENDED_AT, query.ended())
+        .with(Field.ROWS, query.rows())
+        .with(Field.ROWS_DONE, progress.rowsDone())
+        .with(Field.PROGRESS, progress.fraction())
+        .with(Field.ESTIMATED_CALLS, progress.estimatedCalls())
+        .with(Field.CALLS, used.calls())
+        .with(Field.RETRIES, used.retries())
+        .with(Field.HEDGES, used.hedges())
+        .with(Field.SHARED_CALLS, used.sharedCalls())
+        .with(Field.CACHE_HITS, used.cacheHits())
+        .with(Field.INPUT_TOKENS, used.inputTokens())
+        .with(Field.OUTPUT_TOKENS, used.outputTokens())
+        .with(Field.COST, used.cost())
+        .with(Field.FAILED_ROWS, progress.failedRowCount())
+        .with(Field.FAILURE_REASONS, progress.failureReasons())
+        .with(Field.BUFFERED_BYTES, query.bufferedBytes());
+  }
+
+  private static Stream<String> relations(Need need) {
+    if (need instanceof Need.InView inView) {
+      return relations(inView.need());
+    }
+    return need instanceof Need.OnRelation on
+        ? Stream.of(on.relation().qualifiedName().toString())
+        : Stream.of();
+  }
+
+  private static List<String> sorted(Stream<String> names) {
+    return names.distinct().sorted().toList();
+  }
+}

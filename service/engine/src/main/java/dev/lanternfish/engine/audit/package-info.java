@@ -1,0 +1,2 @@
+/** The lasting record of logins and statements. */
+package dev.lanternfish.engine.audit;

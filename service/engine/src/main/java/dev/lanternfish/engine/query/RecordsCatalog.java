@@ -1,0 +1,43 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.sql.CatalogFunction;
+import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog inside one of {@link RecordViews}, which holds the store of records alone. */
+record RecordsCatalog(CatalogView outer, Relation.Table records) implements CatalogView {
+  @Override
+  public Optional<Relation> relation(QualifiedName name) {
+    return Optional.of(records);
+  }
+
+  @Override
+  public void checkPrivilege(Relation relation, Privilege privilege) {}
+
+  @Override
+  public CatalogView insideView(Relation.View view) {
+    return outer.insideView(view);
+  }
+
+  @Override
+  public Model model(@Nullable String name, Model.Kind kind) {
+    return outer.model(name, kind);
+  }
+
+  @Override
+  public ScanSource files(String format, String path, Map<String, String> options) {
+    return outer.files(format, path, options);
+  }
+
+  @Override
+  public Optional<CatalogFunction> function(String name, int argumentCount) {
+    return outer.function(name, argumentCount);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.lanternfish.engine.session;
+
+import com.google.common.collect.EvictingQueue;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.pgwire.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session for a caller in this process, such as the console. Thread-safe. */
+public final class LocalSession implements AutoCloseable {
+  private static final int MAX_RESULTS = 100;
+
+  /**
+   * @param results of the statements that succeeded, or of the last hundred
+   * @param error why the next one failed, if one did
+   */
+  public record Outcome(List<QueryResult> results, @Nullable SqlException error) {}
+
+  private final EngineSession session;
+  private final CollectingClient client;
+
+  /**
+   * Runs one request at a time. It is not the caller's thread, since an interrupt would close
+   * whatever file or socket a statement is using.
+   */
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("local-session").factory());
+
+  private volatile Session.Status status = Session.Status.IDLE;
+
+  LocalSession(EngineSession session, CollectingClient client) {
+    this.session = session;
+    this.client = client;
+    var _ = client.disconnected().thenRun(this::close);
+  }
+
+  /** Starts a script. Each query stops after {@code maxRows}, which bounds its model calls too. */
+  public synchronized CompletableFuture<Outcome> run(String sql, int maxRows) {
+    // Here, so that a cancel which follows at once finds the request.
+    session.runner().requestBegun();
+    return request(
+        results ->
+            session.query(
+                sql, maxRows, done -> results.add(client.takeResult(done.progress().calls()))));
+  }
+
+  /** Runs one statement to its end, with the values of $1, $2 and so on as text. */
+  public QueryResult query(String sql, String... parameters) {
+    Outcome outcome = request(results -> results.add(execute(sql, List.of(parameters)))).join();
+    if (outcome.error() != null) {
+      throw outcome.error();
+    }
+    return outcome.results().getFirst();
+  }
+
+  /** Does nothing if nothing runs. The script's outcome says whether it came in time. */
+  public void cancel() {
+    session.runner().cancel(Activity.cancelledByUser());
+  }
+
+  public Session.Status status() {
+    return status;
+  }
+
+  /** Why the server ended this session, if it has. */
+  public Optional<SqlException> termination() {
+    return Optional.ofNullable(client.disconnected().getNow(null));
+  }
+
+  /** Stops what runs, and rolls back. */
+  @Override
+  public synchronized void close() {
+    if (!thread.isShutdown()) {
+      session.abandon();
+      thread.execute(session::close);
+      thread.shutdown();
+    }
+  }
+
+  private synchronized CompletableFuture<Outcome> request(Consumer<Queue<QueryResult>> statements) {
+    if (thread.isShutdown()) {
+      throw new SqlException(SqlState.CONNECTION_FAILURE, "the session has ended");
+    }
+    return CompletableFuture.supplyAsync(() -> answer(statements), thread);
+  }
+
+  private Outcome answer(Consumer<Queue<QueryResult>> statements) {
+    Queue<QueryResult> results = EvictingQueue.create(MAX_RESULTS);
+    SqlException error = null;
+    client.startRequest();
+    try {
+      statements.accept(results);
+    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+      error = SqlException.from(e);
+      session.fail();
+    }
+    session.requestAnswered();
+    status = session.status();
+    return new Outcome(List.copyOf(results), error);
+  }
+
+  private QueryResult execute(String sql, List<String> parameters) {
+    session.prepare("", sql, List.of());
+    List<Expr.Constant> values = new ArrayList<>();
+    for (SqlType type : session.describeStatement("").parameters()) {
+      String text = parameters.get(values.size());
+      values.add(new Expr.Constant(type, TextFormat.parse(type, text, session.timeZone())));
+    }
+    session.bind("", "", values, List.of());
+    session.describePortal("").ifPresent(client::describe);
+    session.execute("", 0);
+    session.sync();
+    return client.takeResult(CallStats.ZERO);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.lanternfish.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.audit.AuditLog;
+import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.job.ScriptedCoordinator;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.Storage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AuditLogTest {
+  private boolean storeIsDown;
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public void put(String key, byte[] content) {
+          if (storeIsDown) {
+            throw new SqlException(SqlState.IO_ERROR, "down");
+          }
+          super.put(key, content);
+        }
+      };
+
+  AuditLogTest() {
+    Catalogs.init(store);
+  }
+
+  private static AuditRecord aged(int days) {
+    return new AuditRecord(AuditRecord.Event.LOGIN, "ana", 1)
+        .with(Field.AT, Instant.parse("2027-06-01T12:00:00Z").minus(Duration.ofDays(days)));
+  }
+
+  private List<Long> rowsInEachFile(AuditLog audit) {
+    try (var storage = new Storage(store, S3Settings.NONE)) {
+      return audit.read().stream()
+          .flatMap(table -> storage.splits(new Scan(table, List.of(0), null)).stream())
+          .map(Split::rows)
+          .toList();
+    }
+  }
+
+  @Test
+  void recordsOutlastAnOutageAndAreMergedAndExpire() {
+    try (var node = new ScriptedCoordinator("only", store)) {
+      AuditLog audit = node.coordinator.audit();
+      for (int days : List.of(91, 91, 89, 1, 1, 1)) {
+        audit.add(aged(days));
+        storeIsDown = true;
+        assertThatThrownBy(audit::flush).hasMessage("down");
+        storeIsDown = false;
+        audit.flush();
+      }
+      assertThat(rowsInEachFile(audit)).containsExactly(1L, 1L, 1L, 1L, 1L, 1L);
+      audit.maintain(Instant.parse("2027-06-01T12:00:00Z"));
+      assertThat(rowsInEachFile(audit)).containsExactlyInAnyOrder(1L, 3L);
+
+      node.run("ALTER SYSTEM SET audit_retention = 0");
+      audit.maintain(Instant.now());
+      assertThat(audit.read()).isEmpty();
+    }
+  }
+}

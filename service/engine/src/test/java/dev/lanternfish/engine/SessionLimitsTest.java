@@ -1,0 +1,69 @@
+package dev.lanternfish.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.job.ScriptedCoordinator;
+import dev.lanternfish.engine.session.CollectingClient;
+import dev.lanternfish.pgwire.PgServer;
+import dev.lanternfish.pgwire.Session;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalogs;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SessionLimitsTest {
+  private final InMemoryStore store = new InMemoryStore();
+
+  SessionLimitsTest() {
+    Catalogs.init(store);
+  }
+
+  private static Session connect(ScriptedCoordinator node, String user) {
+    return node.coordinator.open(
+        user, QualifiedName.DATABASE, Map.of(), new CollectingClient("test"));
+  }
+
+  private static int connectUntilRefused(ScriptedCoordinator node, String user) {
+    for (int open = 0; open < PgServer.MAX_CONNECTIONS; open++) {
+      try {
+        connect(node, user);
+      } catch (SqlException e) {
+        assertThat(e.state()).isEqualTo(SqlState.TOO_MANY_CONNECTIONS);
+        return open;
+      }
+    }
+    return PgServer.MAX_CONNECTIONS;
+  }
+
+  @Test
+  void oneUserLeavesRoomForOthersAndAllLeaveRoomForAnAdministrator() {
+    try (var node = new ScriptedCoordinator("only", store)) {
+      node.run("CREATE USER ana");
+      node.run("CREATE USER bo");
+      assertThat(connectUntilRefused(node, "ana")).isBetween(999, 1000);
+      assertThat(connectUntilRefused(node, "bo")).isBetween(978, 980);
+      node.run("DROP USER ana");
+    }
+  }
+
+  @Test
+  void temporaryTablesAreDroppedOnlyIfTheirSessionIsMissingTwice() {
+    try (var paused = new ScriptedCoordinator("paused", store);
+        var keeper = new ScriptedCoordinator("keeper", store)) {
+      // Neither has joined the cluster, so the keeper does not see the other's session.
+      Session session = connect(paused, Bootstrap.ADMINISTRATOR);
+      session.query("CREATE TABLE scratch (id int); CREATE TEMPORARY TABLE scratch (id int)");
+      keeper.coordinator.sessions().dropOrphanedRelations();
+      session.query("TRUNCATE pg_temp.scratch");
+      keeper.coordinator.sessions().dropOrphanedRelations();
+      assertThatThrownBy(() -> session.query("DROP TABLE scratch"))
+          .hasMessageContaining("temporary tables were dropped");
+      keeper.run("DROP TABLE scratch");
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.lanternfish.server.console;
+
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.session.QueryResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A statement's result as the page takes it. */
+record Rows(List<String> columns, List<List<@Nullable String>> rows, List<String> messages) {
+  static Rows of(QueryResult result) {
+    List<String> messages = new ArrayList<>(result.notices());
+    messages.add(
+        result.truncated() ? "The first " + result.rows().size() + " rows." : result.tag());
+    CallStats used = result.used();
+    if (!used.equals(CallStats.ZERO)) {
+      messages.add(
+          String.format(
+              Locale.ROOT,
+              "%,d model calls, %,d stored answers, cost %.4f",
+              used.calls(),
+              used.cacheHits(),
+              used.cost()));
+    }
+    return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
+  }
+}

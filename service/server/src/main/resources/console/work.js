@@ -1,0 +1,83 @@
+// The tables of jobs and statements, with their details and the way to cancel them.
+
+import { call } from "./api.js";
+import { count, duration, element, find, money, note, number, records, show, table, usageColumns } from "./elements.js";
+
+const isLive = (row) => row.ended === null;
+const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
+const state = (row) =>
+  row.waiting_for ? element("div", { className: "waiting" }, `waiting: ${row.waiting_for}`) : element("span", { className: row.state }, row.state);
+
+/** The key lets a redrawn button keep the focus. */
+function button(label, key, action) {
+  const node = element("button", { onclick: action }, label);
+  node.dataset.key = `${label} ${key}`;
+  return node;
+}
+
+function confirmed(question, sql) {
+  const dialog = find("#confirm");
+  show("#confirm div", element("h2", {}, question), element("pre", {}, sql));
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "yes")));
+}
+
+async function cancel(row) {
+  const [what, id] = row.name === undefined ? ["statement", row.query_id] : ["job", row.name];
+  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?`, row.sql)) await call(`cancel-${what}`, { id });
+}
+
+async function showDetails(id) {
+  const details = await call("details", { id });
+  const [statement] = records(details.statement);
+  if (!statement) throw new Error("That statement is no longer kept here. See system.query_history.");
+  const part = (title, text) => (text ? [element("h3", {}, title), element("pre", {}, text)] : []);
+  const site = [["Site", (row) => row.site], ["Function", (row) => row.function], ["Model", (row) => row.model]];
+  show(
+    "#details div",
+    element("h2", {}, statement.job ? `Job ${statement.job}` : `Statement ${id}`),
+    note(`${count(statement.calls)} model calls, cost ${money(statement.cost)}`),
+    ...part("SQL", statement.sql),
+    ...part("Error", statement.error),
+    ...part("Why rows failed", statement.failure_reasons),
+    ...part("Plan", statement.plan),
+    element("h3", {}, statement.job ? "Calls by call site, in its latest run alone" : "Calls by call site"),
+    table(records(details.sites), [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...usageColumns], "None to show."),
+  );
+  find("#details").showModal();
+}
+
+/**
+ * @param kind "jobs" or "statements"
+ * @param act runs an action, reports its failure, and redraws
+ */
+export function workTable(kind, result, act, showMore) {
+  const rows = records(result);
+  const ofJobs = (...columns) => (kind === "jobs" ? columns : []);
+  const actions = (row) =>
+    element(
+      "span",
+      {},
+      row.query_id ? button("Details", row.query_id, () => act(() => showDetails(row.query_id))) : "",
+      isLive(row) ? button("Cancel", row.query_id, () => act(() => cancel(row))) : "",
+    );
+  const columns = [
+    ...ofJobs(["Name", (row) => row.name]),
+    ["User", (row) => row.user_name],
+    ["State", state],
+    ["SQL", (row) => row.sql, "sql"],
+    ["Started", (row) => moment(row.started)],
+    ["Ended", (row) => (isLive(row) ? element("progress", { value: row.progress ?? 0 }) : moment(row.ended))],
+    number("Time", "seconds", (seconds) => duration(Number(seconds))),
+    ...ofJobs(["Left", (row) => (row.seconds_left ? duration(Number(row.seconds_left)) : ""), "number"]),
+    number("Rows", "rows"),
+    number("Failed", "failed_rows"),
+    number("Calls", "calls"),
+    number("Cost", "cost", money),
+    ["", actions],
+  ];
+  const hidden = (rows[0]?.total ?? 0) - rows.length;
+  const more = element("p", { className: "quiet" }, `${count(hidden)} older ${kind} are not shown. `, button("Show more", kind, () => act(showMore)));
+  return [table(rows, columns, `No ${kind}.`), ...(hidden > 0 ? [more] : [])];
+}

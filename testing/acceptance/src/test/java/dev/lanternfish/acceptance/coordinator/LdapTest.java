@@ -1,0 +1,79 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.sdk.LDAPConnection;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LdapTest {
+  @AutoClose private final TestCluster cluster = TestCluster.start(1, 1);
+
+  private Sql logIn(String user, String password) throws Exception {
+    return new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), user, password));
+  }
+
+  private void assertRefused(String user, String password, String state) {
+    assertThatThrownBy(() -> logIn(user, password).close())
+        .hasFieldOrPropertyWithValue("SQLState", state);
+  }
+
+  @Test
+  void theDirectoryChecksPasswordsAndItsGroupsAreRoles() throws Exception {
+    try (var server = new OpenLdap(cluster.dir().resolve("ldap"));
+        LDAPConnection ldap = server.manage();
+        Sql admin = cluster.connect()) {
+      for (String user : List.of("ana", "bo", "admin")) {
+        ldap.add(
+            "dn: cn=" + user + ",dc=test",
+            "objectClass: person",
+            "sn: x",
+            "cn: " + user,
+            "userPassword: theirs");
+      }
+      for (String group : List.of("Analysts", "interns")) {
+        ldap.add(
+            "dn: cn=" + group + ",dc=test",
+            "objectClass: groupOfNames",
+            "cn: " + group,
+            "member: cn=ana,dc=test");
+      }
+      assertFails(admin, "ALTER SYSTEM SET ldap_url = 'ldap://directory.invalid'", "22023");
+      admin.run(
+          """
+          CREATE ROLE analysts; CREATE ROLE auditors; CREATE TABLE t AS SELECT 7; GRANT SELECT ON t TO analysts;
+          ALTER SYSTEM SET ldap_url = '%s';
+          ALTER SYSTEM SET ldap_user_dn = 'cn={user},dc=test';
+          ALTER SYSTEM SET ldap_group_base = 'dc=test'"""
+              .formatted(server.url()));
+      assertRefused("ana", "theirs", "57P03");
+      admin.run("ALTER SYSTEM SET ldap_ca_file = " + Sql.literal(server.certificate()));
+
+      try (Sql ana = logIn("ana", "theirs")) {
+        assertThat(ana.number("SELECT * FROM t")).isEqualTo(7);
+      }
+      assertRefused("ana", "wrong", "28P01");
+      assertRefused("ana", "", "28P01");
+      assertRefused("ANA", "theirs", "28P01");
+      assertRefused("bo", "theirs", "28P01");
+      assertRefused("admin", "theirs", "28P01");
+
+      admin.run("GRANT auditors TO ana");
+      ldap.delete("cn=Analysts,dc=test");
+      try (Sql ana = logIn("ana", "theirs")) {
+        assertThat(ana.rows("SELECT member_of FROM system.users"))
+            .containsExactly(List.of("{auditors}"));
+      }
+      admin.run("ALTER USER ana NOLOGIN");
+      assertRefused("ana", "theirs", "28P01");
+    }
+  }
+}
