@@ -1,9 +1,9 @@
 package dev.lanternfish.calls;
 
+import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
-import java.util.function.ToDoubleFunction;
 
 /** What the rest of a node sees of the model calls. */
 public interface ModelCalls {
@@ -18,16 +18,8 @@ public interface ModelCalls {
    */
   StatementCalls open(StatementContext statement, long maxHedgesPerSite);
 
-  /**
-   * Makes the statements that a user has open on this coordinator share one limit. It binds those
-   * that have a budget of their own, so give each the user's remainder as its max_model_cost.
-   *
-   * @param ceilings how high each user's {@link #costSoFar} may go; must not block
-   */
-  void limitUsers(ToDoubleFunction<String> ceilings);
-
-  /** What a user's statements on this coordinator have cost since it started, ended ones too. */
-  double costSoFar(String user);
+  /** Has the statements that are opened from now on report there, and keep within its limits. */
+  void reportTo(DailySpending daily);
 
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(Model retired);

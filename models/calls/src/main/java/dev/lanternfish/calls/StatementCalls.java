@@ -2,11 +2,17 @@ package dev.lanternfish.calls;
 
 import dev.lanternfish.core.model.CallStats;
 import java.util.Map;
+import java.util.Optional;
 
 /** A statement's spending across the cluster. While it runs, the figures lag by about 200 ms. */
 public interface StatementCalls extends AutoCloseable {
   /** By call site id. */
   Map<Integer, CallStats> bySite();
+
+  /** What keeps its calls from being answered, such as a gateway that is down. */
+  default Optional<String> waitingFor() {
+    return Optional.empty();
+  }
 
   default CallStats total() {
     return bySite().values().stream().reduce(CallStats.ZERO, CallStats::plus);

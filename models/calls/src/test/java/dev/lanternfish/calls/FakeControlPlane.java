@@ -194,7 +194,7 @@ public final class FakeControlPlane implements StatementLeases, Permits {
 
     @Override
     public Optional<String> keeper() {
-      throw new UnsupportedOperationException();
+      return Optional.of("coordinator");
     }
 
     @Override

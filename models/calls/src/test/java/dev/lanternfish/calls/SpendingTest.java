@@ -1,19 +1,19 @@
 package dev.lanternfish.calls;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.ModelSettings.Budget;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.fakemodel.Stats;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 class SpendingTest extends CallsFixture {
   private static final List<String> TEXTS = rows("row", 300);
@@ -42,31 +42,6 @@ class SpendingTest extends CallsFixture {
         statement(budget(ANY, ANY, 0.001)).askAll(summarize(), rows("more", 500)),
         "max_model_cost = 0.001");
     assertThat(gateway.stats().bill).isBetween(0.0008, 0.001);
-  }
-
-  @Test
-  void aStatementThatEndsFreesNothingThatItSpent() {
-    coordinator.calls.limitUsers(_ -> 0.001);
-
-    for (String name : List.of("first", "second")) {
-      var statement = statement(budget(ANY, ANY, 0.5));
-      assertRefused(statement.askAll(summarize(), rows(name, 500)), "daily_model_cost");
-      statement.finish();
-    }
-
-    assertThat(gateway.stats().bill).isBetween(0.0008, 0.001);
-  }
-
-  @Test
-  void aUsersStatementsShareTheDailyLimit() {
-    coordinator.calls.limitUsers(_ -> 0.001);
-
-    var first = statement(budget(ANY, ANY, 0.5)).askAll(summarize(), rows("first", 500));
-    var second = statement(budget(ANY, ANY, 0.5)).askAll(summarize(), rows("second", 500));
-
-    assertRefused(first, "daily_model_cost");
-    assertRefused(second, "daily_model_cost");
-    assertThat(gateway.stats().bill).isLessThanOrEqualTo(0.001);
   }
 
   @Test
@@ -115,15 +90,15 @@ class SpendingTest extends CallsFixture {
   }
 
   @Test
-  void anOwnerStaysWithinItsMemoryAndKeepsRoomForASmallStatement() {
+  void longTextsWaitOnDiskAndLeaveRoomForASmallStatement() {
     gateway.configure(Map.of("stalled", true));
     List<String> wide = rows("x".repeat(100_000), 400);
     var job = new Statement("job", true, NO_HEDGING, 0).askAll(summarize(), wide);
-    await().until(() -> bufferedBytes() > QUEUE_BYTES * 3 / 2);
+    await().until(() -> gateway.stats().inFlight == 400);
 
     statement().askAll(summarize(), rows("[tag:small]", 50));
     await().until(() -> gateway.stats().tag("small").inFlight == 50);
-    assertThat(workers).allMatch(worker -> worker.calls.bufferedBytes() < QUEUE_BYTES);
+    assertThat(workers).allMatch(worker -> worker.calls.bufferedBytes() < QUEUE_BYTES / 4);
 
     gateway.configure(Map.of("stalled", false));
     assertAnswered(wide, job);

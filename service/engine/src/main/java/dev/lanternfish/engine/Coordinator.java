@@ -75,7 +75,7 @@ public final class Coordinator implements Backend, AutoCloseable {
       ModelCalls calls) {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
-    var limits = new DailyLimits(catalog, coordinators, usage, calls);
+    var limits = new DailyLimits(catalog, coordinators, usage);
     var tables = new Tables(storage, catalog);
     var audit = new AuditLog(tables, storage, coordinators);
     logins = new Logins(catalog, audit);
@@ -93,7 +93,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             audit,
             usage,
             limits);
-    calls.limitUsers(limits::ceiling);
+    calls.reportTo(limits);
     jobs = new Jobs(services);
     sessions = new Sessions(services, jobs);
   }

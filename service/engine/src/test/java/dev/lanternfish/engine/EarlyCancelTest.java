@@ -1,12 +1,9 @@
 package dev.lanternfish.engine;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.StatementCalls;
+import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.cluster.ControlPlane;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
@@ -28,11 +25,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 /** A cancel must hold wherever it finds a statement, and not outlast the client's request. */
 @Timeout(60)
@@ -181,12 +180,7 @@ class EarlyCancelTest {
     }
 
     @Override
-    public void limitUsers(ToDoubleFunction<String> ceilings) {}
-
-    @Override
-    public double costSoFar(String user) {
-      return 0;
-    }
+    public void reportTo(DailySpending daily) {}
 
     @Override
     public void erase(Model retired) {}

@@ -136,6 +136,7 @@ final class Statement {
     }
     return storeTrouble
         .map(trouble -> "the store: " + trouble)
+        .or(() -> Optional.ofNullable(calls).flatMap(StatementCalls::waitingFor))
         .or(() -> Optional.of("memory: other statements hold it all").filter(_ -> queued));
   }
 

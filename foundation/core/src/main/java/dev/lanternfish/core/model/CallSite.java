@@ -21,6 +21,10 @@ public record CallSite(
     this(id, function, model, null, null);
   }
 
+  public CallSite withModel(Model other) {
+    return new CallSite(id, function, other, agreement, proxy);
+  }
+
   public CallSite withProxy(@Nullable String key) {
     return new CallSite(id, function, model, agreement, key);
   }

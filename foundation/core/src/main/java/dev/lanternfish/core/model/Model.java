@@ -2,6 +2,7 @@ package dev.lanternfish.core.model;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
  * A CREATE MODEL.
@@ -97,6 +98,11 @@ public record Model(
         cacheTtl,
         cacheGeneration,
         Origin.NONE);
+  }
+
+  /** The same model, with the same answers, behind its fallback gateway. */
+  public Model onFallback() {
+    return new Model(name, requireNonNull(fallback), null, kind, remoteName, prices, temperature, parameters, maxOutputTokens, packRows, structuredOutput, systemMessage, reuseAnswers, sharing, cacheTtl, cacheGeneration, origin);
   }
 
   public double inputPrice() {

@@ -19,6 +19,16 @@ public interface ModelCaller extends AutoCloseable {
   /** Races an ask that holds up a result, if hedging and the LIMIT's allowance permit. */
   default void hedge(CompletableFuture<Answer> asked) {}
 
+  /** How many of a site's open asks have no request behind them yet. */
+  default long unsent(CallSite site) {
+    return 0;
+  }
+
+  /** The bytes of open asks' texts that are in memory. Past a few megabytes, long ones go to disk. */
+  default long heldBytes() {
+    return 0;
+  }
+
   /** How many of a site's answers so far came from a request that the ask itself caused. */
   long paidAnswers(CallSite site);
 

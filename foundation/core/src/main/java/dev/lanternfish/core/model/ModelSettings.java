@@ -1,10 +1,20 @@
 package dev.lanternfish.core.model;
 
-/** The session settings that govern a statement's model calls. */
+
+
+/**
+ * The session settings that govern a statement's model calls.
+ *
+ * @param run how often the job has been resumed. A row's failure is remembered for one run.
+ */
 public record ModelSettings(
-    ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
+    ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget, int run) {
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, true, true, 16, Budget.UNLIMITED);
+
+  public ModelSettings(ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
+    this(errorPolicy, cache, hedging, subBatch, budget, 0);
+  }
 
   public enum ErrorPolicy {
     ERROR,

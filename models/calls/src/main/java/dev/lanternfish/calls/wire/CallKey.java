@@ -15,6 +15,16 @@ public record CallKey(long first, long second, long third, long fourth) {
     return out.putLong(first).putLong(second).putLong(third).putLong(fourth);
   }
 
+  /** A key for a note about a whole shard. {@code name} must be a good hash. */
+  public static CallKey inShard(int shard, long name) {
+    return new CallKey(shard, shard, 0, 0).derive(name);
+  }
+
+  /** Another key in the same shard, for a note about this one. */
+  public CallKey derive(long name) {
+    return new CallKey(first, second ^ name, third ^ name, ~fourth);
+  }
+
   public int shard() {
     return Deal.shardOf(first);
   }

@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Decides when gathered frames go out. Waking a thread on each of two nodes costs more than a row
@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * wait.
  */
 public final class Flusher {
-  private static final long LINGER_MILLIS = 100;
+  private static final long LINGER = MILLISECONDS.toNanos(100);
   private static final int URGENT_SHARE = 8;
 
   /** Something that holds frames back. */
@@ -21,11 +21,15 @@ public final class Flusher {
     void flush();
   }
 
-  private final EventLoop loop;
+  private final Loop loop;
   private final Set<Flushable> soon = new LinkedHashSet<>();
   private final Set<Flushable> later = new LinkedHashSet<>();
 
-  public Flusher(EventLoop loop) {
+  public Flusher(EventLoop thread) {
+    this(Loop.on(thread));
+  }
+
+  public Flusher(Loop loop) {
     this.loop = loop;
   }
 
@@ -48,7 +52,7 @@ public final class Flusher {
 
   public void later(Flushable target) {
     if (later.isEmpty()) {
-      loop.schedule(() -> flush(later), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(() -> flush(later), LINGER);
     }
     later.add(target);
   }

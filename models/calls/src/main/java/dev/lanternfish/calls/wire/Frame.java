@@ -16,6 +16,10 @@ public sealed interface Frame {
 
   sealed interface ToAsker extends Frame {}
 
+  sealed interface ToLane extends ToAsker {
+    int lane();
+  }
+
   record Open(int lane, StatementContext statement, CallSite site) implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */
@@ -31,22 +35,28 @@ public sealed interface Frame {
   /** Wants the ask back, unless its request is at the gateway: its shard has moved. */
   record Recall(int lane, int id) implements ToOwner {}
 
+  /** Rows wait behind this ask, so it is worth hedging first. */
+  record Hedge(int lane, int id) implements ToOwner {}
+
   /** Withdraws all the lane's asks. */
   record Close(int lane) implements ToOwner {}
 
   record Ping() implements ToOwner {}
 
   record Answered(int lane, int id, Source source, int queueMillis, Result result)
-      implements ToAsker {}
+      implements ToLane {}
 
   /** Gives an ask back. With {@code busy}, the lane should keep fewer open for a while. */
-  record Returned(int lane, int id, boolean busy) implements ToAsker {}
+  record Returned(int lane, int id, boolean busy) implements ToLane {}
 
   /** The statement must fail. */
-  record Failed(int lane, SqlException error) implements ToAsker {}
+  record Failed(int lane, SqlException error) implements ToLane {}
 
-  /** Repeated for as long as the lane's asks wait for a gateway that is down. */
-  record Outage(int lane, String cause) implements ToAsker {}
+  /** How many of the lane's open asks have a request behind them. */
+  record Departed(int lane, int count) implements ToLane {}
+
+  /** The gateway is down: the asks that are given back next should go to the fallback. */
+  record FailOver(int lane) implements ToLane {}
 
   record Pong() implements ToAsker {}
 

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -16,11 +14,12 @@ import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
   /** The name carries the version, so that nodes of different releases never misread each other. */
-  public static final Topic TOPIC = new Topic("calls-2");
+  public static final Topic TOPIC = new Topic("calls-4");
 
   private enum Tag {
     OPEN,
@@ -29,13 +28,15 @@ public final class Frames {
     PEEK,
     WITHDRAW,
     RECALL,
+    HEDGE,
     CLOSE,
     PING,
     VALUE,
     ROW_FAILURE,
     RETURNED,
     FAILED,
-    OUTAGE,
+    DEPARTED,
+    FAIL_OVER,
     PONG
   }
 
@@ -65,7 +66,9 @@ public final class Frames {
           start(out, Tag.RETURNED, lane).writeInt(id).writeBoolean(busy);
       case Frame.Failed(int lane, SqlException error) ->
           text(text(start(out, Tag.FAILED, lane), error.state().name()), "" + error.getMessage());
-      case Frame.Outage(int lane, String cause) -> text(start(out, Tag.OUTAGE, lane), cause);
+      case Frame.Hedge(int lane, int id) -> start(out, Tag.HEDGE, lane).writeInt(id);
+      case Frame.Departed(int lane, int count) -> start(out, Tag.DEPARTED, lane).writeInt(count);
+      case Frame.FailOver(int lane) -> start(out, Tag.FAIL_OVER, lane);
       case Frame.Pong() -> start(out, Tag.PONG, 0);
     }
   }
@@ -119,7 +122,9 @@ public final class Frames {
       case PING -> new Frame.Ping();
       case RETURNED -> new Frame.Returned(lane, in.readInt(), in.readBoolean());
       case FAILED -> new Frame.Failed(lane, new SqlException(SqlState.valueOf(text(in)), text(in)));
-      case OUTAGE -> new Frame.Outage(lane, text(in));
+      case HEDGE -> new Frame.Hedge(lane, in.readInt());
+      case DEPARTED -> new Frame.Departed(lane, in.readInt());
+      case FAIL_OVER -> new Frame.FailOver(lane);
       case PONG -> new Frame.Pong();
     };
   }

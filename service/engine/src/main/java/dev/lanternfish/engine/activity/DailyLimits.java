@@ -1,164 +1,229 @@
 package dev.lanternfish.engine.activity;
 
-import com.google.common.collect.Sets;
-import dev.lanternfish.calls.ModelCalls;
+import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Holds users to their {@code daily_model_cost} across coordinators. A coordinator spends only what
- * it has reserved in the catalog: half of what is left, or its statements' estimates if that is
- * more. It tops that up as they run, and gives back the rest when they end. Thread-safe.
+ * Holds each role, with all its members, to its {@code daily_model_cost} across coordinators. A
+ * coordinator lets its statements hold only what it has reserved in the catalog: half of what is
+ * free. It tops that up as they run, and gives back the rest when they end or go idle. A statement
+ * that finds the money reserved elsewhere waits, and fails only once it is spent. Thread-safe.
  */
-public final class DailyLimits {
+public final class DailyLimits implements DailySpending {
   private static final Logger LOG = LoggerFactory.getLogger(DailyLimits.class);
+  private static final long IDLE_AFTER = SECONDS.toNanos(2);
+
+  /** One statement's unspent money. */
+  private record Claim(String user, double held, double needed, long activeAt) {}
+
+  /** The sum of the claims on one role. */
+  private record Demand(double held, double needed, boolean active) {}
 
   private final Catalog catalog;
   private final Coordinators coordinators;
   private final UsageLedger ledger;
-  private final ModelCalls calls;
-  private final Map<String, Double> ceilings = new ConcurrentHashMap<>();
+  private final Object reserving = new Object();
+  private final Map<String, Claim> claims = new HashMap<>();
 
-  public DailyLimits(
-      Catalog catalog, Coordinators coordinators, UsageLedger ledger, ModelCalls calls) {
+  /** How high this process's spending may go. Lowered before the catalog, and raised after it. */
+  private final Map<RoleSpending.Key, Double> ceilings = new HashMap<>();
+
+  private final Map<String, List<RoleEntry>> rolesByUser = new HashMap<>();
+  private @Nullable CatalogSnapshot rolesReadFrom;
+
+  public DailyLimits(Catalog catalog, Coordinators coordinators, UsageLedger ledger) {
     this.catalog = catalog;
     this.coordinators = coordinators;
     this.ledger = ledger;
-    this.calls = calls;
   }
 
-  /** Starts to count a statement's calls, and fails if its user has nothing left to spend. */
-  public void admit(Activity activity, double estimatedCost) {
-    String user = activity.user();
-    ledger.follow(activity);
-    if (limit(cached(), user).isPresent()) {
-      reserve(user, estimatedCost);
+  /** Reserves money before the statement's first call asks for it. */
+  public void admit(Activity activity) {
+    synchronized (this) {
+      claims.putIfAbsent(activity.id(), new Claim(activity.user(), 0, 0, System.nanoTime()));
     }
-    if (publishCeiling(user) <= 0) {
-      throw new SqlException(
-          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "the daily_model_cost of user \"%s\" is spent, or reserved by their other statements"
-              .formatted(user));
-    }
+    limitsOf(activity.user()).forEach(this::adjust);
   }
 
-  /** What the user has not yet spent today, if there is a limit. */
-  public Optional<Double> costLeft(String user) {
-    return limit(cached(), user)
-        .map(limit -> limit - UsageEntry.cost(ledger.current(cached(), user).byModel()));
-  }
-
-  /**
-   * How high a user's {@link ModelCalls#costSoFar} may go, so a statement that ends frees nothing
-   * that it spent. It takes no lock, since the calls' books ask while holding theirs.
-   */
-  public double ceiling(String user) {
-    return ceilings.getOrDefault(user, Double.MAX_VALUE);
-  }
-
-  /** Tops up the reservations that run low. Call it several times a second. */
-  public void renew() {
-    Set<String> spending = ledger.runningUsers();
-    for (String user : Sets.union(spending, ceilings.keySet()).immutableCopy()) {
-      if (limit(cached(), user).isPresent()) {
-        UsageEntry entry = ledger.current(cached(), user);
-        double reserved = entry.reserved(self());
-        double available = available(cached(), entry);
-        if (spending.contains(user)
-            ? reserved < available / 4 || reserved > available
-            : reserved > 0) {
-          reserve(user, 0);
-        }
-      }
-      publishCeiling(user);
-    }
-  }
-
-  /**
-   * Counts the last of an ended statement's calls, before its client can start another elsewhere.
-   */
+  /** Saves an ended statement's spending, before its client can start another elsewhere. */
   void settle(Activity activity) {
-    if (!ledger.settle(activity)) {
-      return;
+    synchronized (this) {
+      claims.remove(activity.id());
     }
-    publishCeiling(activity.user());
     try {
-      if (limit(cached(), activity.user()).isPresent()) {
-        reserve(activity.user(), 0);
-      }
+      limitsOf(activity.user()).forEach(this::adjust);
     } catch (SqlException e) {
       LOG.warn("The usage of statement {} will be saved later: {}", activity.id(), e.getMessage());
     }
   }
 
-  private void reserve(String user, double more) {
-    Edit edit =
-        draft -> {
-          UsageEntry entry = ledger.current(draft, user);
-          double available = ledger.runningUsers().contains(user) ? available(draft, entry) : 0;
-          double wanted = Math.max(available / 2, entry.reserved(self()) + more);
-          draft.put(
-              UsageEntry.KEYSPACE,
-              entry.key(),
-              entry.withReserved(self(), Math.min(wanted, available)));
-        };
-    catalog.commit(edit::changeOf);
+  /** Tops up the reservations that run low, and returns idle ones. Call it several times a second. */
+  public void renew() {
+    Set<RoleSpending.Key> limits = new HashSet<>();
+    synchronized (this) {
+      ceilings.keySet().removeIf(key -> !key.day().equals(UsageLedger.today()));
+      limits.addAll(ceilings.keySet());
+      claims.values().forEach(claim -> limits.addAll(limitsOf(claim.user())));
+    }
+    limits.forEach(this::adjust);
   }
 
-  /** What nobody has spent, and no other live coordinator has reserved. */
-  private double available(Draft draft, UsageEntry entry) {
-    double reservedElsewhere =
-        coordinators.peers().stream()
-            .filter(peer -> peer.incarnation() != self())
-            .mapToDouble(peer -> entry.reserved(peer.incarnation()))
-            .sum();
-    return Math.max(
-        0,
-        limit(draft, entry.user()).orElse(0.0)
-            - UsageEntry.cost(entry.byModel())
-            - reservedElsewhere);
+  @Override
+  public synchronized void add(StatementContext statement, String model, CallStats more) {
+    ledger.add(statement.user(), rolesOf(statement.user()), model, more);
   }
 
-  /** Returns what is reserved and not yet spent. */
-  private double publishCeiling(String user) {
-    synchronized (ledger) {
-      if (limit(cached(), user).isEmpty()) {
-        ceilings.remove(user);
-        return Double.MAX_VALUE;
+  @Override
+  public synchronized @Nullable Hold hold(StatementContext statement, Request request) {
+    Claim before = claims.remove(statement.id());
+    Draft cached = new Draft(catalog.cached());
+    double room = Double.MAX_VALUE;
+    double left = Double.MAX_VALUE;
+    String tightest = null;
+    for (RoleSpending.Key key : limitsOf(statement.user())) {
+      RoleSpending entry = ledger.current(cached, key);
+      room = Math.min(room, reserved(entry) - demandOn(key).held());
+      if (limit(cached, key) - entry.total() <= left) {
+        left = limit(cached, key) - entry.total();
+        tightest = key.role();
       }
-      // Read first, so that what is spent in between lowers the ceiling and never raises it.
-      double spent = calls.costSoFar(user);
-      double reserved = ledger.current(cached(), user).reserved(self());
-      if (reserved == 0 && !ledger.runningUsers().contains(user)) {
-        ceilings.remove(user);
-      } else {
-        ceilings.put(user, spent + reserved);
+    }
+    if (tightest == null) {
+      return null;
+    }
+    double granted =
+        room < request.needed() ? request.held() : Math.max(request.held(), Math.min(request.wanted(), room));
+    long activeAt = request.wanted() > 0 || before == null ? System.nanoTime() : before.activeAt();
+    claims.put(statement.id(), new Claim(statement.user(), granted, request.needed(), activeAt));
+    return new Hold(granted, left, tightest);
+  }
+
+  @Override
+  public synchronized void release(StatementContext statement) {
+    claims.remove(statement.id());
+  }
+
+  private void adjust(RoleSpending.Key key) {
+    if (!isOff(key)) {
+      return;
+    }
+    synchronized (reserving) {
+      if (!isOff(key)) {
+        return;
       }
-      return reserved;
+      AtomicReference<RoleSpending> written = new AtomicReference<>();
+      Edit edit =
+          draft -> {
+            written.set(plan(draft, key));
+            requireNonNull(written.get()).write(draft);
+          };
+      catalog.commit(edit::changeOf);
+      synchronized (this) {
+        ceilings.compute(key, (_, _) -> requireNonNull(written.get()).ceilings().get(ledger.self()));
+      }
     }
   }
 
-  private static Optional<Double> limit(Draft draft, String user) {
-    return draft.get(Keyspace.ROLES, user).map(RoleEntry::dailyModelCost);
+  /** Whether the reservation is far enough from {@link #plan} to be worth a commit. */
+  private synchronized boolean isOff(RoleSpending.Key key) {
+    Draft cached = new Draft(catalog.cached());
+    RoleSpending entry = ledger.current(cached, key);
+    Demand demand = demandOn(key);
+    double target = target(cached, entry, demand);
+    double reserved = reserved(entry);
+    if (target == 0) {
+      return ceilings.containsKey(key);
+    }
+    return reserved < target / 2
+        || reserved > target * 1.5
+        || (reserved < demand.needed() && reserved < target * 0.99);
   }
 
-  private Draft cached() {
-    return new Draft(catalog.cached());
+  private synchronized RoleSpending plan(Draft draft, RoleSpending.Key key) {
+    RoleSpending entry = ledger.current(draft, key);
+    double target = target(draft, entry, demandOn(key));
+    double ceiling = entry.spentBy(ledger.self()) + target;
+    ceilings.computeIfPresent(key, (_, old) -> Math.min(old, ceiling));
+    return entry.withReserved(ledger.self(), target);
   }
 
-  private long self() {
-    return coordinators.self().incarnation();
+  private double target(Draft draft, RoleSpending entry, Demand demand) {
+    double elsewhere =
+        coordinators.peers().stream()
+            .filter(peer -> peer.incarnation() != ledger.self())
+            .mapToDouble(peer -> entry.reservedBy(peer.incarnation()))
+            .sum();
+    double free = limit(draft, entry.of()) - entry.total() - elsewhere;
+    double wanted = demand.active() ? Math.max(free / 2, demand.needed() * 1.1) : 0;
+    return Math.max(Math.max(0, demand.held()), Math.min(free, wanted));
+  }
+
+  private double reserved(RoleSpending entry) {
+    return Math.max(0, ceilings.getOrDefault(entry.of(), 0.0) - entry.spentBy(ledger.self()));
+  }
+
+  private Demand demandOn(RoleSpending.Key key) {
+    double held = 0;
+    double needed = 0;
+    boolean active = false;
+    for (Claim claim : claims.values()) {
+      if (limitsOf(claim.user()).contains(key)) {
+        held += claim.held();
+        needed += Math.max(claim.held(), claim.needed());
+        active |= System.nanoTime() - claim.activeAt() < IDLE_AFTER;
+      }
+    }
+    return new Demand(held, needed, active);
+  }
+
+  /** Zero once the limit or the role is gone, since nothing then needs a reservation. */
+  private static double limit(Draft draft, RoleSpending.Key key) {
+    return draft.get(Keyspace.ROLES, key.role()).map(RoleEntry::dailyModelCost).orElse(0.0);
+  }
+
+  private List<RoleSpending.Key> limitsOf(String user) {
+    return rolesOf(user).stream()
+        .filter(role -> role.dailyModelCost() != null)
+        .map(role -> new RoleSpending.Key(UsageLedger.today(), role.name(), role.id()))
+        .toList();
+  }
+
+  /** The user, and every role that they belong to. */
+  private synchronized List<RoleEntry> rolesOf(String user) {
+    CatalogSnapshot snapshot = catalog.cached();
+    if (snapshot != rolesReadFrom) {
+      rolesReadFrom = snapshot;
+      rolesByUser.clear();
+    }
+    Draft draft = new Draft(snapshot);
+    return rolesByUser.computeIfAbsent(
+        user,
+        _ ->
+            draft.contains(Keyspace.ROLES, user)
+                ? Principal.of(draft, user).roles().stream()
+                    .flatMap(role -> draft.get(Keyspace.ROLES, role).stream())
+                    .toList()
+                : List.of());
   }
 }

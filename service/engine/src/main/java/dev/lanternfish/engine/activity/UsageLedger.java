@@ -1,11 +1,10 @@
 package dev.lanternfish.engine.activity;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.LocalDate;
@@ -15,22 +14,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** Adds up spending by day, user and model. Thread-safe. */
+/** Adds up the statements' bills by day: for each user and model, and for each role. Thread-safe. */
 public final class UsageLedger {
   private static final int RETENTION_DAYS = 35;
   private static final Method<Boolean, Boolean> SAVE =
       new Method<>("usage.save", Boolean.class, Boolean.class, Coordinators.TIMEOUT);
 
-  private record Account(LocalDate day, String user) {}
+  private record UserDay(LocalDate day, String user) {}
 
   private final Catalog catalog;
   private final Coordinators coordinators;
-  private final Map<Activity, Map<String, CallStats>> counted = new HashMap<>();
-  private final Map<Account, Map<String, CallStats>> totals = new HashMap<>();
-  private final Set<Account> unsaved = new HashSet<>();
+  private final Map<UserDay, Map<String, CallStats>> byUser = new HashMap<>();
+  private final Map<RoleSpending.Key, Double> byRole = new HashMap<>();
+  private final Set<UserDay> unsavedUsers = new HashSet<>();
+  private final Set<RoleSpending.Key> unsavedRoles = new HashSet<>();
 
   public UsageLedger(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
@@ -43,31 +41,40 @@ public final class UsageLedger {
         });
   }
 
+  static LocalDate today() {
+    return LocalDate.now(ZoneOffset.UTC);
+  }
+
   /** Writes what has changed to the catalog. */
   public void save() {
-    Set<Account> saving;
+    Set<UserDay> users;
+    Set<RoleSpending.Key> roles;
     synchronized (this) {
-      counted.keySet().forEach(this::count);
-      totals
-          .keySet()
-          .removeIf(account -> account.day().isBefore(today()) && !unsaved.contains(account));
-      saving = Set.copyOf(unsaved);
-      unsaved.clear();
+      users = Set.copyOf(unsavedUsers);
+      roles = Set.copyOf(unsavedRoles);
+      unsavedUsers.clear();
+      unsavedRoles.clear();
+      // Yesterday's are kept, in case the clock steps back over midnight.
+      LocalDate oldest = today().minusDays(1);
+      byUser.keySet().removeIf(key -> key.day().isBefore(oldest) && !users.contains(key));
+      byRole.keySet().removeIf(key -> key.day().isBefore(oldest) && !roles.contains(key));
     }
-    if (saving.isEmpty()) {
+    if (users.isEmpty()) {
       return;
     }
     Edit edit =
-        draft ->
-            saving.stream()
-                .map(account -> entry(draft, account))
-                .toList()
-                .forEach(entry -> draft.put(UsageEntry.KEYSPACE, entry.key(), entry));
+        draft -> {
+          List<RoleSpending> ofRoles = roles.stream().map(key -> current(draft, key)).toList();
+          List<UsageEntry> ofUsers = users.stream().map(key -> current(draft, key)).toList();
+          ofRoles.forEach(entry -> entry.write(draft));
+          ofUsers.forEach(entry -> draft.put(UsageEntry.KEYSPACE, entry.key(), entry));
+        };
     try {
       catalog.commit(edit::changeOf);
     } catch (RuntimeException e) {
       synchronized (this) {
-        unsaved.addAll(saving);
+        unsavedUsers.addAll(users);
+        unsavedRoles.addAll(roles);
       }
       throw e;
     }
@@ -79,66 +86,47 @@ public final class UsageLedger {
     return new Draft(catalog.snapshot()).list(UsageEntry.KEYSPACE);
   }
 
-  /** Forgets the days that are older than {@link #RETENTION_DAYS}. */
+  /** Forgets the days that are older than {@link #RETENTION_DAYS}, and roles' days once over. */
   public void expire() {
-    LocalDate oldest = today().minusDays(RETENTION_DAYS);
+    LocalDate today = today();
     Edit expire =
-        draft ->
-            draft.list(UsageEntry.KEYSPACE).stream()
-                .filter(entry -> entry.day().isBefore(oldest))
-                .forEach(entry -> draft.remove(UsageEntry.KEYSPACE, entry.key()));
+        draft -> {
+          List<RoleSpending> ofRoles = draft.list(RoleSpending.KEYSPACE);
+          draft.list(UsageEntry.KEYSPACE).stream()
+              .filter(entry -> entry.day().isBefore(today.minusDays(RETENTION_DAYS)))
+              .forEach(entry -> draft.remove(UsageEntry.KEYSPACE, entry.key()));
+          ofRoles.stream()
+              .filter(entry -> entry.of().day().isBefore(today.minusDays(1)))
+              .forEach(entry -> draft.remove(RoleSpending.KEYSPACE, entry.of().path()));
+        };
     catalog.commit(expire::changeOf);
   }
 
-  /** Starts to count a statement's calls. */
-  synchronized void follow(Activity activity) {
-    counted.putIfAbsent(activity, Map.of());
-  }
-
-  /** Counts the last of an ended statement's calls. Returns false if it was not followed. */
-  synchronized boolean settle(Activity activity) {
-    if (!counted.containsKey(activity)) {
-      return false;
-    }
-    count(activity);
-    counted.remove(activity);
-    return true;
-  }
-
-  /** The users who have statements running here. */
-  synchronized Set<String> runningUsers() {
-    return counted.keySet().stream().map(Activity::user).collect(Collectors.toSet());
-  }
-
-  /** The user's entry for today, with this process's part brought up to date. */
-  synchronized UsageEntry current(Draft draft, String user) {
-    counted.keySet().stream().filter(activity -> activity.user().equals(user)).forEach(this::count);
-    return entry(draft, new Account(today(), user));
-  }
-
-  private synchronized UsageEntry entry(Draft draft, Account account) {
-    UsageEntry stored = UsageEntry.read(draft, account.day(), account.user());
-    Map<String, CallStats> own = totals.get(account);
-    return own == null ? stored : stored.withTotals(coordinators.self().incarnation(), own);
-  }
-
-  private void count(Activity activity) {
-    Map<String, CallStats> now = new HashMap<>();
-    activity.sites().forEach(site -> now.merge(site.model(), site.stats(), CallStats::plus));
-    Map<String, CallStats> before = requireNonNullElse(counted.put(activity, now), Map.of());
-    if (!now.equals(before)) {
-      var account = new Account(today(), activity.user());
-      Map<String, CallStats> sum = new TreeMap<>(totals.getOrDefault(account, Map.of()));
-      now.forEach(
-          (model, used) ->
-              sum.merge(
-                  model, used.minus(before.getOrDefault(model, CallStats.ZERO)), CallStats::plus));
-      totals.put(account, sum);
-      unsaved.add(account);
+  /** {@code roles} are the user and all the roles that they belong to. */
+  synchronized void add(String user, List<RoleEntry> roles, String model, CallStats more) {
+    var day = new UserDay(today(), user);
+    byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
+    unsavedUsers.add(day);
+    for (RoleEntry role : roles) {
+      var key = new RoleSpending.Key(day.day(), role.name(), role.id());
+      byRole.merge(key, more.cost(), Double::sum);
+      unsavedRoles.add(key);
     }
   }
 
-  private static LocalDate today() {
-    return LocalDate.now(ZoneOffset.UTC);
+  /** The role's entry, with this process's part brought up to date. */
+  synchronized RoleSpending current(Draft draft, RoleSpending.Key key) {
+    RoleSpending stored = RoleSpending.read(draft, key);
+    return byRole.get(key) instanceof Double own ? stored.withSpent(self(), own) : stored;
+  }
+
+  private synchronized UsageEntry current(Draft draft, UserDay key) {
+    UsageEntry stored = UsageEntry.read(draft, key.day(), key.user());
+    Map<String, CallStats> own = byUser.get(key);
+    return own == null ? stored : stored.withTotals(self(), own);
+  }
+
+  long self() {
+    return coordinators.self().incarnation();
   }
 }

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.SqlType;
@@ -32,6 +29,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
@@ -116,7 +115,7 @@ public final class Queries {
   private RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     Activity activity = scope.activity();
     if (!plan.plan().callSites().isEmpty()) {
-      scope.services().limits().admit(activity, plan.estimatedCost());
+      scope.services().limits().admit(activity);
     }
     Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
     CoordinatorRows rows =

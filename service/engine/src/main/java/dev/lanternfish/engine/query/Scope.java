@@ -16,6 +16,7 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.scheduler.piece.PieceLog;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -108,15 +109,13 @@ public record Scope(
             models.cache(),
             models.hedging(),
             models.subBatch(),
-            remaining(models.budget())));
+            remaining(models.budget()),
+            caller.pieces().map(PieceLog::resumes).orElse(0)));
   }
 
   private ModelSettings.Budget remaining(ModelSettings.Budget budget) {
     CallStats spent = activity.progress().calls();
-    double cost =
-        Math.min(
-            budget.cost() - spent.cost(),
-            services.limits().costLeft(user()).orElse(Double.MAX_VALUE));
+    double cost = budget.cost() - spent.cost();
     return new ModelSettings.Budget(
         remaining(budget.calls(), spent.calls()),
         remaining(budget.tokens(), spent.inputTokens() + spent.outputTokens()),

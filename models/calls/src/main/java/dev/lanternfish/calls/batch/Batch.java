@@ -1,0 +1,161 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.send.Load;
+import dev.lanternfish.calls.send.Request;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+/** The calls of one request. A probe has none, and a text that no row can be blamed for. */
+final class Batch implements Request, Call.Carrier {
+  private static final byte[] PROBE_TEXT = "Reply with OK.".getBytes(UTF_8);
+
+  static final int PROBE_BYTES = PROBE_TEXT.length;
+
+  /** The site that looks after it. */
+  interface Listener {
+    void sent(Batch batch, long now);
+
+    void ended(Batch batch, Outcome outcome, long now);
+
+    void lost(Batch batch, String cause, long now);
+
+    void aborted(Batch batch);
+  }
+
+  final List<Call> calls;
+  final int fullCap;
+  long sentAt;
+  long number;
+  private final Prompt prompt;
+  private final Load load;
+  private final Tally.Purpose purpose;
+  private Evidence.@Nullable Period sentIn;
+  private Listener listener;
+  private @Nullable Handle handle;
+  private int needed;
+  private boolean inherited;
+
+  Batch(
+      List<Call> calls,
+      Prompt prompt,
+      Load load,
+      int fullCap,
+      Tally.Purpose purpose,
+      Listener listener) {
+    this.calls = calls;
+    this.prompt = prompt;
+    this.load = load;
+    this.fullCap = fullCap;
+    this.purpose = purpose;
+    this.listener = listener;
+  }
+
+  boolean isProbe() {
+    return calls.isEmpty();
+  }
+
+  /** Whether its calls are those of a statement that has ended. */
+  boolean isInherited() {
+    return inherited;
+  }
+
+  boolean hasLearnedCap() {
+    return load.cap() < fullCap;
+  }
+
+  Evidence.Period sentIn() {
+    return requireNonNull(sentIn);
+  }
+
+  void number(long number, Evidence.Period period) {
+    this.number = number;
+    sentIn = period;
+  }
+
+  @Override
+  public Prompt prompt() {
+    return prompt;
+  }
+
+  @Override
+  public Load load() {
+    return load;
+  }
+
+  @Override
+  public Tally.Purpose purpose() {
+    return purpose;
+  }
+
+  /** One that keeps losing its connection may be what breaks it. */
+  @Override
+  public boolean isIsolated() {
+    return !isProbe() && calls.getFirst().lostConnections >= 2;
+  }
+
+  @Override
+  public List<byte[]> texts() {
+    List<byte[]> texts = new ArrayList<>(calls.size());
+    calls.forEach(call -> texts.add(call.text()));
+    return isProbe() ? List.of(PROBE_TEXT) : texts;
+  }
+
+  @Override
+  public void sent(Handle handle, long now) {
+    this.handle = handle;
+    sentAt = now;
+    needed = calls.size();
+    listener.sent(this, now);
+    for (Call call : calls) {
+      call.ownRequests++;
+      call.departed(this, now);
+    }
+  }
+
+  @Override
+  public void ended(Outcome outcome, long now) {
+    end(() -> listener.ended(this, outcome, now));
+  }
+
+  @Override
+  public void lost(String cause, long now) {
+    end(() -> listener.lost(this, cause, now));
+  }
+
+  @Override
+  public void release() {
+    if (--needed == 0) {
+      abort();
+    }
+  }
+
+  void abort() {
+    if (handle != null) {
+      handle.abort();
+      end(() -> listener.aborted(this));
+    }
+  }
+
+  void passTo(Listener heir, Account account, Tally site) {
+    listener = heir;
+    inherited = true;
+    requireNonNull(handle).passTo(account, site);
+  }
+
+  /** Last to first, so that calls which go back to the head of their queues keep their order. */
+  private void end(Runnable verdict) {
+    handle = null;
+    calls.forEach(call -> call.ownRequests--);
+    verdict.run();
+    for (int i = calls.size() - 1; i >= 0; i--) {
+      calls.get(i).cameBack(this);
+    }
+  }
+}

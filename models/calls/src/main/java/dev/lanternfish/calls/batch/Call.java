@@ -1,0 +1,90 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call site's need for the answer to one input. Sites that need the same answer share only
+ * that: each has a call of its own, so no site's failures count against another's row.
+ */
+public abstract class Call {
+  /** An open request, as each of its inputs knows it. */
+  public interface Carrier {
+    /** This input needs it no longer. It hangs up once none does. */
+    void release();
+  }
+
+  public enum State {
+    /** Not submitted yet. */
+    NEW,
+    QUEUED,
+    /** A request for its input is open, whether this site's or another's. */
+    SENT,
+    /** It waits to be sent again. */
+    RESTING,
+    /** Its failure waits until the ledger has heard of it. */
+    FAILED,
+    DONE
+  }
+
+  final Prompt prompt;
+  State state = State.NEW;
+  long queuedAt;
+
+  /** When this site first sent it. */
+  Evidence.@Nullable Period askedIn;
+
+  Evidence.@Nullable Suspect suspect;
+
+  /** The most inputs in a request that carries it. Halved to corner a bad input. */
+  int groupLimit = Integer.MAX_VALUE;
+
+  int ownRequests;
+  int lostConnections;
+  int hedges;
+
+  /** Its request was given up for being slow, so the next one counts as a hedge. */
+  boolean replacing;
+
+  /** A learned cap was too small for it. */
+  boolean needsFullCap;
+
+  protected Call(Prompt prompt) {
+    this.prompt = prompt;
+  }
+
+  public final State state() {
+    return state;
+  }
+
+  public final Prompt prompt() {
+    return prompt;
+  }
+
+  protected abstract int textBytes();
+
+  protected abstract byte[] text();
+
+  /** Whether a row still waits for it. */
+  protected abstract boolean isWanted();
+
+  /** Whether a request for its input is open, or has just failed for good. */
+  protected abstract boolean isUnderWay();
+
+  /** When any site last sent its input. */
+  protected abstract long lastSentAt();
+
+  protected abstract void departed(Carrier request, long now);
+
+  /** Follows {@link #answered}, or whatever else became of the call. */
+  protected abstract void cameBack(Carrier request);
+
+  /** Even a call that is done passes its answer on, since it was paid for. */
+  protected abstract void answered(Result.Value value, String servedBy);
+
+  protected abstract void failed(Result.Failure failure);
+
+  /** Its site has ended. */
+  protected abstract void abandoned();
+}

@@ -1,0 +1,153 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.gateway.provider.Result;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * What one site's requests say about who is to blame for a failure. A row is blamed once it has
+ * failed so often, with answers to others in between, that chance is no explanation. Requests are
+ * compared by when they were sent, since failures come back sooner than answers.
+ */
+final class Evidence {
+  static final long PERIOD = MILLISECONDS.toNanos(50);
+
+  /** The chance that one owner blames a good row, shared out over all its suspects. */
+  private static final double WRONG_BLAME = 1e-4;
+
+  /** A run of failed rows may have a few stragglers in it. */
+  private static final double FAILED_SHARE_OF_A_RUN = 0.97;
+
+  /** The requests sent in a stretch of time. Only later ones are linked, so old ones are freed. */
+  static final class Period {
+    final long start;
+    private @Nullable Period next;
+    private int replies;
+
+    /** Failures that were not a row's fault: those of probes, and of rows answered in the end. */
+    private int innocentFailures;
+
+    private int rowsAsked;
+    private int rowsFailed;
+
+    private Period(long start) {
+      this.start = start;
+    }
+  }
+
+  /** A row that has failed. */
+  static final class Suspect {
+    private final Period since;
+    private Period lastStrikeIn;
+    int failures;
+
+    /** Failures of requests that held only this row, with a reply to another between each two. */
+    int strikes;
+
+    /** What becomes of it if it is blamed, and the fewest strikes for that. */
+    Result.@Nullable Failure charge;
+
+    int fewestStrikes;
+
+    private Suspect(Period since) {
+      this.since = since;
+      lastStrikeIn = since;
+    }
+
+    long failedAt() {
+      return lastStrikeIn.start;
+    }
+  }
+
+  private Period current = new Period(-PERIOD);
+  private Period lastValueIn = current;
+  private long lastReplyStart = Long.MIN_VALUE;
+  private long suspects;
+
+  Period periodOf(long now) {
+    if (now - current.start >= PERIOD) {
+      current.next = new Period(now);
+      current = current.next;
+    }
+    return current;
+  }
+
+  void asked(Period period) {
+    period.rowsAsked++;
+  }
+
+  /** The model took a request. Says whether that is news to any suspect. */
+  boolean replied(Period sentIn, int earlierFailures) {
+    sentIn.replies++;
+    sentIn.innocentFailures += earlierFailures;
+    boolean news = sentIn.start > lastReplyStart;
+    lastReplyStart = Math.max(lastReplyStart, sentIn.start);
+    return news;
+  }
+
+  void probeFailed(Period sentIn) {
+    sentIn.innocentFailures++;
+  }
+
+  /** Notes one more failure of a row, or its first. */
+  Suspect failed(@Nullable Suspect known, boolean alone, long now) {
+    Suspect suspect = known == null ? new Suspect(periodOf(now)) : known;
+    suspects += known == null ? 1 : 0;
+    if (alone && (known == null || hasWorkedSince(known))) {
+      suspect.strikes++;
+    }
+    suspect.failures++;
+    suspect.lastStrikeIn = periodOf(now);
+    return suspect;
+  }
+
+  /** Whether the model took a request that was sent after the suspect's last failure. */
+  boolean hasWorkedSince(Suspect suspect) {
+    return lastReplyStart > suspect.lastStrikeIn.start;
+  }
+
+  /**
+   * Fisher's exact test: were the suspect no worse than the requests sent since its first failure,
+   * how likely would its further strikes be?
+   */
+  boolean convicts(Suspect suspect) {
+    if (suspect.strikes < suspect.fewestStrikes) {
+      return false;
+    }
+    double replies = 0;
+    double innocent = 0;
+    for (Period period = suspect.since.next; period != null; period = period.next) {
+      replies += period.replies;
+      innocent += period.innocentFailures;
+    }
+    double chance = 1;
+    for (int strike = 1; strike < suspect.strikes; strike++) {
+      chance *= (innocent + strike) / (innocent + replies + strike);
+    }
+    return chance * suspects < WRONG_BLAME;
+  }
+
+  /** A row that was first sent then has its value. */
+  void gotValue(Period askedIn) {
+    if (askedIn.start > lastValueIn.start) {
+      lastValueIn = askedIn;
+    }
+  }
+
+  void rowFailed(Period askedIn) {
+    askedIn.rowsFailed++;
+  }
+
+  /** How many rows in a row have failed, in the order of asking, since the last with a value. */
+  long failedInARow() {
+    long asked = 0;
+    long failed = 0;
+    long run = 0;
+    for (Period period = lastValueIn.next; period != null; period = period.next) {
+      asked += period.rowsAsked;
+      failed += period.rowsFailed;
+      run = failed >= FAILED_SHARE_OF_A_RUN * asked ? failed : run;
+    }
+    return run;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.send.Sender;
+import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.core.model.Gateway;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Whether one site's question works at this owner, as the ledger is told. It asks for probes. */
+final class Monitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+  private static final int REFUSED_PROBES_TO_STAND_DOWN = 10;
+  private static final long THROTTLED_IS_TROUBLE = SECONDS.toNanos(5);
+
+  final Breaker breaker = new Breaker();
+  private final String statement;
+  private final String gateway;
+  private final Sender sender;
+  private final Evidence evidence;
+  private long answers;
+  private long replies;
+  private Health.Check check = Health.Check.NONE;
+  private boolean awaitsValue;
+  private OptionalLong throttledSince = OptionalLong.empty();
+  private @Nullable String tooHeavy;
+  private @Nullable String logged;
+
+  Monitor(String statement, Gateway gateway, Sender sender, Evidence evidence) {
+    this.statement = statement;
+    this.gateway = gateway.name();
+    this.sender = sender;
+    this.evidence = evidence;
+  }
+
+  /** The model took the request, whatever it made of the inputs. */
+  void replied(Batch batch) {
+    replies++;
+    breaker.replied(batch.number);
+    throttledSince = OptionalLong.empty();
+  }
+
+  void gotValue(Evidence.Period askedIn) {
+    answers++;
+    evidence.gotValue(askedIn);
+  }
+
+  void throttled(Batch batch, Duration retryAfter, long now) {
+    breaker.throttled();
+    throttledSince = OptionalLong.of(throttledSince.orElse(now));
+    if (batch.isProbe()) {
+      breaker.delayProbe(now + Math.max(retryAfter.toNanos(), SECONDS.toNanos(1)));
+    }
+  }
+
+  /** A fault that may pass. {@code detail} is the gateway's own words. */
+  void faulted(Batch batch, String cause, String detail, long now) {
+    failed(batch, cause, detail, false, now);
+  }
+
+  /** Says whether this worker seems unable to use the gateway at all. */
+  boolean refused(Batch batch, String cause, String detail, long now) {
+    failed(batch, cause, detail, true, now);
+    return batch.isProbe()
+        && breaker.refusedProbes() >= REFUSED_PROBES_TO_STAND_DOWN
+        && !sender.hasWorkedSince(breaker.failingSince());
+  }
+
+  /** Only the reply to a probe is quoted, since any other can quote a row. */
+  private void failed(Batch batch, String cause, String detail, boolean refused, long now) {
+    breaker.failed(batch.number, batch.sentAt);
+    if (batch.isProbe()) {
+      evidence.probeFailed(batch.sentIn());
+      breaker.probeFailed(detail.isEmpty() ? cause : cause + ": " + detail, refused, now);
+    }
+  }
+
+  /** The rows wait, since a limit that is too low is not their fault. */
+  void tooHeavy(long tokens) {
+    tooHeavy =
+        "its tokens_per_minute leaves a worker too little for a request of %d tokens".formatted(tokens);
+  }
+
+  boolean isTooHeavy() {
+    return tooHeavy != null;
+  }
+
+  void fits() {
+    tooHeavy = null;
+  }
+
+  /**
+   * A site whose rows all fail is spared if its question has had answers before and a probe gets
+   * one now: it is then only retrying rows that cannot be answered.
+   */
+  void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> findEarlierAnswers) {
+    if (!inDoubt) {
+      check = Health.Check.NONE;
+      awaitsValue = false;
+    } else if (check == Health.Check.NONE && evidence.failedInARow() > 0) {
+      check = Health.Check.RUNNING;
+      findEarlierAnswers.accept(
+          found -> {
+            if (check == Health.Check.RUNNING) {
+              awaitsValue = found;
+              check = found ? check : Health.Check.FAILED;
+            }
+          });
+    }
+  }
+
+  boolean awaitsValue() {
+    return awaitsValue;
+  }
+
+  void probed(Batch probe, boolean gotValue) {
+    if (awaitsValue) {
+      awaitsValue = false;
+      check = gotValue ? Health.Check.NONE : Health.Check.FAILED;
+      if (gotValue) {
+        gotValue(probe.sentIn());
+      }
+    }
+  }
+
+  Health.@Nullable Trouble trouble(long now) {
+    if (sender.trouble() instanceof Health.Trouble unreachable) {
+      return unreachable;
+    }
+    if (breaker.cause() instanceof String cause) {
+      Health.Kind refusal =
+          sender.hasWorkedSince(breaker.failingSince())
+              ? Health.Kind.QUESTION_REFUSED
+              : Health.Kind.WORKER_REFUSED;
+      long refused = breaker.refusedProbes();
+      return new Health.Trouble(refused > 0 ? refusal : Health.Kind.OUTAGE, gateway, cause, refused);
+    }
+    if (tooHeavy != null) {
+      return new Health.Trouble(Health.Kind.OUTAGE, gateway, tooHeavy, 0);
+    }
+    return now - throttledSince.orElse(now) > THROTTLED_IS_TROUBLE
+        ? new Health.Trouble(Health.Kind.THROTTLED, gateway, "it answers only HTTP 429", 0)
+        : null;
+  }
+
+  Health health(long failedRows, boolean waiting, long now) {
+    Health.Trouble trouble = waiting ? trouble(now) : null;
+    String cause = trouble == null ? null : trouble.describe();
+    if (cause != null && logged == null) {
+      LOG.warn("query {} waits: {}", statement, cause);
+    }
+    logged = cause;
+    return new Health(
+        answers,
+        replies,
+        failedRows,
+        evidence.failedInARow(),
+        check,
+        waiting && trouble == null,
+        trouble);
+  }
+}

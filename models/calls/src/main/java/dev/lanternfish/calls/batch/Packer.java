@@ -1,0 +1,88 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.send.Load;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** Chooses the calls that go together in one of a site's requests. */
+final class Packer {
+  private static final int EMBEDDING_BATCH_BYTES = 128 << 10;
+  private static final int PACK_BYTES = 32 << 10;
+
+  /** A batch takes at most this part of the tokens that a worker has for a minute. */
+  private static final int BATCHES_PER_MINUTE = 4;
+
+  private final Model model;
+  private final RemoteModel remote;
+  private final TokenUse tokens;
+  private final Account account;
+  private final Batch.Listener listener;
+
+  Packer(
+      Model model, RemoteModel remote, TokenUse tokens, Account account, Batch.Listener listener) {
+    this.model = model;
+    this.remote = remote;
+    this.tokens = tokens;
+    this.account = account;
+    this.listener = listener;
+  }
+
+  /** The most calls in a request. */
+  int groupLimit() {
+    return remote.groupLimit(model);
+  }
+
+  Batch probe(Prompt prompt) {
+    return batch(List.of(), prompt, Batch.PROBE_BYTES, Tally.Purpose.RETRY);
+  }
+
+  /** The first of the calls, and as many of the next as fit with it. */
+  Batch pack(SequencedSet<Call> waiting, Tally.Purpose purpose, long heaviest) {
+    Call first = waiting.getFirst();
+    int limit = Math.min(groupLimit(), first.groupLimit);
+    if (limit == 1) {
+      return batch(List.of(first), first.prompt, first.textBytes(), purpose);
+    }
+    List<Call> calls = new ArrayList<>(Math.min(limit, waiting.size()));
+    long bytes = 0;
+    for (Call next : waiting) {
+      if (calls.size() == limit
+          || (next != first && !fits(first, next, calls.size() + 1, bytes, heaviest))) {
+        break;
+      }
+      calls.add(next);
+      bytes += next.textBytes();
+    }
+    return batch(calls, first.prompt, bytes, purpose);
+  }
+
+  long weight(Load load) {
+    return load.weight(model.gateway().quota().tokenCounting());
+  }
+
+  private boolean fits(Call first, Call next, int rows, long bytesBefore, long heaviest) {
+    long bytes = bytesBefore + next.textBytes();
+    return bytes <= (model.kind() == Model.Kind.EMBEDDING ? EMBEDDING_BATCH_BYTES : PACK_BYTES)
+        && next.groupLimit == first.groupLimit
+        && next.needsFullCap == first.needsFullCap
+        && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
+        && weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
+            <= heaviest / BATCHES_PER_MINUTE;
+  }
+
+  private Batch batch(List<Call> calls, Prompt prompt, long bytes, Tally.Purpose purpose) {
+    int rows = Math.max(1, calls.size());
+    Load load = tokens.load(prompt, rows, bytes, !calls.isEmpty() && mayCut(calls.getFirst()));
+    return new Batch(calls, prompt, load, prompt.fullCap(rows, bytes), purpose, listener);
+  }
+
+  /** Under a LIMIT every request counts, so none is risked on a small cap. */
+  private boolean mayCut(Call call) {
+    return !call.needsFullCap && !account.isUnderLimit();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.Providers;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Provider;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** What this owner has learned about one model behind one gateway. It outlives statements. */
+public final class RemoteModel {
+  private static final double NEWEST = 1.0 / 16;
+
+  private final Provider provider = Providers.create();
+  private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
+  private int embeddingInputs = 256;
+
+  /** Running means for one function, from which a new call site starts. */
+  static final class Habits {
+    /** Reported prompt tokens over nominal ones. */
+    double density = 1;
+
+    private double logNanos;
+
+    void took(long nanos) {
+      double log = Math.log1p((double) nanos);
+      logNanos = logNanos == 0 ? log : logNanos + (log - logNanos) * NEWEST;
+    }
+
+    /** Zero until a request has been timed. */
+    long usualNanos() {
+      return (long) Math.expm1(logNanos);
+    }
+  }
+
+  Prompt prompt(Model model, Question question) {
+    return provider.prompt(model, question);
+  }
+
+  Habits habits(ModelFunction function) {
+    return habits.computeIfAbsent(function, _ -> new Habits());
+  }
+
+  int groupLimit(Model model) {
+    return model.kind() == Model.Kind.EMBEDDING ? embeddingInputs : Math.max(1, model.packRows());
+  }
+
+  void refusedInputs(int count) {
+    embeddingInputs = Math.clamp(count / 2, 1, embeddingInputs);
+  }
+}

@@ -1,0 +1,392 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.send.Request;
+import dev.lanternfish.calls.send.Sender;
+import dev.lanternfish.calls.send.Source;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** One call site of one statement at one owner: its calls, and the requests that it has open. */
+public final class SiteQueue {
+  /** How long a batch that is not full waits for more inputs. */
+  private static final long BATCH_LINGER = MILLISECONDS.toNanos(20);
+
+  /** How long an open request may take to prove that the model works, at least. */
+  private static final long PROOF_PATIENCE = SECONDS.toNanos(1);
+
+  /** What the queue needs of the statement's other parts. */
+  public interface Host {
+    /** Whether its open requests are all that the statement waits for here. */
+    boolean hasRunDry(long now);
+
+    /** False while a new answer could not be kept. */
+    boolean mayBuy();
+
+    /** Finds out whether the question has been answered before, for any statement. */
+    void findEarlierAnswers(Prompt prompt, Consumer<Boolean> found);
+
+    /** The gateway is down, so the site's calls should go to the model's fallback. */
+    void failOver();
+
+    void fail(SqlException error);
+  }
+
+  private final Loop loop;
+  private final Account account;
+  private final Model model;
+  private final Tally tally;
+  private final Sender sender;
+  private final RemoteModel remote;
+  private final RemoteModel.Habits habits;
+  private final Host host;
+  private final Calls calls = new Calls();
+  private final SequencedSet<Batch> open = new LinkedHashSet<>();
+  private final Evidence evidence = new Evidence();
+  private final Requests requests = new Requests();
+  private final Monitor monitor;
+  private final Blame blame;
+  private final Stragglers stragglers;
+  private final Packer packer;
+  private final Replies replies;
+  private @Nullable Prompt latestPrompt;
+
+  /** For probes. Arguments that vary by row can be what is refused, so one that worked is best. */
+  private @Nullable Prompt workingPrompt;
+
+  private int openProbes;
+  private int replacing;
+  private boolean closed;
+
+  public SiteQueue(
+      Loop loop, Account account, CallSite site, Sender sender, RemoteModel remote, Host host) {
+    this.loop = loop;
+    this.account = account;
+    this.sender = sender;
+    this.remote = remote;
+    this.host = host;
+    model = site.model();
+    tally = account.tally(site);
+    habits = remote.habits(site.function());
+    TokenUse tokens = new TokenUse(model, habits);
+    monitor = new Monitor(account.statement().id(), model.gateway(), sender, evidence);
+    blame = new Blame(loop, calls, evidence, this::blameChanged);
+    stragglers = new Stragglers(tally);
+    packer = new Packer(model, remote, tokens, account, requests);
+    replies =
+        new Replies(
+            tally, remote, habits, tokens, evidence, monitor, blame, () -> sender.standDown(requests));
+    tally.usuallyTakes(habits.usualNanos());
+    tally.watch(this::health);
+    sender.add(requests);
+  }
+
+  /** The question is nearly always that of the call before. */
+  public Prompt prompt(Question question) {
+    if (latestPrompt == null || !latestPrompt.question().equals(question)) {
+      latestPrompt = remote.prompt(model, question);
+    }
+    return latestPrompt;
+  }
+
+  /** How many calls wait to be sent. */
+  public int backlog() {
+    return calls.queued.size();
+  }
+
+  /** Takes a call that has no stored answer. */
+  public void submit(Call call, long now) {
+    checkState(call.state == Call.State.NEW && !closed, "a call was submitted out of turn");
+    call.queuedAt = now;
+    calls.move(call, call.isUnderWay() ? Call.State.SENT : Call.State.QUEUED);
+    // A longer queue is in the fair queue already, or waits for something that the tick retries.
+    if (backlog() == 1 || backlog() == packer.groupLimit()) {
+      sender.offer(requests);
+    }
+  }
+
+  /** A request for the call's input has left, so the call waits for that. */
+  public void follow(Call call) {
+    if (call.state == Call.State.QUEUED) {
+      calls.move(call, Call.State.SENT);
+    }
+  }
+
+  /** The last request for the call's input has ended, and left the call without a result. */
+  public void retry(Call call) {
+    if (call.state == Call.State.SENT) {
+      stragglers.due.remove(call);
+      calls.retry(call);
+      sender.offer(requests);
+    }
+  }
+
+  public void hurry(Call call) {
+    stragglers.hurry(call);
+  }
+
+  /** The call has its result, or nobody wants it. */
+  public void remove(Call call) {
+    calls.move(call, Call.State.DONE);
+    blame.forget(call);
+    stragglers.forget(call);
+    endReplacement(call);
+  }
+
+  /** The ledger has spoken, or the lease has become valid. */
+  public void resume() {
+    monitor.doubt(tally.isInDoubt(), found -> host.findEarlierAnswers(probePrompt(), found));
+    blame.heard(tally.failedRowsHeard());
+    offer(loop.nanos());
+  }
+
+  /** Hangs up on its requests, except those in which {@code heirs} finds a site with an interest. */
+  public void close(Function<Call, @Nullable SiteQueue> heirs) {
+    closed = true;
+    sender.remove(requests);
+    calls.all().forEach(Call::abandoned);
+    for (Batch batch : List.copyOf(open)) {
+      SiteQueue heir =
+          batch.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
+      if (heir == null) {
+        batch.abort();
+      } else if (open.remove(batch)) {
+        heir.open.add(batch);
+        batch.passTo(heir.requests, heir.account, heir.tally);
+      }
+    }
+    checkState(open.isEmpty() && calls.all().isEmpty(), "a closed site still has calls");
+  }
+
+  private Health health() {
+    long now = loop.nanos();
+    Health health = monitor.health(blame.failedRows(), calls.anyWaiting(), now);
+    return closed || isFailingOver(now) ? health.retired() : health;
+  }
+
+  private boolean isFailingOver(long now) {
+    return model.fallback() != null
+        && monitor.trouble(now) instanceof Health.Trouble trouble
+        && trouble.kind() == Health.Kind.OUTAGE;
+  }
+
+  private void blameChanged() {
+    if (!calls.failed.isEmpty() && backlog() == 0) {
+      account.reportSoon();
+    }
+    offer(loop.nanos());
+  }
+
+  private void offer(long now) {
+    if (!closed && (backlog() > 0 || !stragglers.due.isEmpty() || isProbeDue(now))) {
+      sender.offer(requests);
+    }
+  }
+
+  private Prompt probePrompt() {
+    return requireNonNull(workingPrompt == null ? latestPrompt : workingPrompt);
+  }
+
+  /** A probe goes when no row can show that the model works, and none that is open soon will. */
+  private boolean isProbeDue(long now) {
+    Evidence.Suspect suspect = blame.awaitingProof();
+    boolean proof = suspect != null && (backlog() == 0 || monitor.isTooHeavy());
+    boolean recovery =
+        monitor.breaker.isOpen() ? calls.anyWaiting() || model.fallback() != null : isDownAndLeft();
+    if (!(proof || recovery || monitor.awaitsValue()) || !monitor.breaker.mayProbe(now)) {
+      return false;
+    }
+    long since = suspect == null ? Long.MIN_VALUE : suspect.failedAt() + Evidence.PERIOD;
+    if (open.isEmpty() || now < since) {
+      return now >= since;
+    }
+    Batch last = open.getLast();
+    long patience = Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
+    boolean mayProve = last.sentAt >= since && (last.isProbe() || suspect != null);
+    return !mayProve || now - last.sentAt > patience;
+  }
+
+  /** Its calls have gone to the fallback, and only a probe can bring them back. */
+  private boolean isDownAndLeft() {
+    return model.fallback() != null && monitor.breaker.cause() != null;
+  }
+
+  private void hedge(long now) {
+    boolean dry = host.hasRunDry(now);
+    stragglers.find(dry ? calls.sent : Set.of(), now);
+    List<Batch> slow =
+        backlog() > 0 && sender.isShortOfSlots() ? stragglers.replaceable(open, now) : List.of();
+    int wanted = Math.ceilDiv(stragglers.due.size(), packer.groupLimit()) + slow.size() + replacing;
+    tally.wantHedges(wanted);
+    if (wanted > tally.hedgesLeft()) {
+      account.reportSoon();
+    }
+    for (Batch batch : slow) {
+      if (replacing < tally.hedgesLeft()) {
+        replacing++;
+        batch.calls.getFirst().replacing = true;
+        batch.calls.forEach(call -> call.hedges++);
+        batch.abort();
+      }
+    }
+  }
+
+  private void endReplacement(Call call) {
+    if (call.replacing) {
+      call.replacing = false;
+      replacing--;
+    }
+  }
+
+  private @Nullable Batch nextRows(long now, long heaviest) {
+    if (!stragglers.due.isEmpty() && tally.hedgesLeft() > replacing) {
+      Batch hedge = packer.pack(stragglers.due, Tally.Purpose.HEDGE, heaviest);
+      if (packer.weight(hedge.load()) <= heaviest) {
+        return hedge;
+      }
+    }
+    if (backlog() == 0) {
+      monitor.fits();
+      return null;
+    }
+    Call first = calls.queued.getFirst();
+    if (backlog() < packer.groupLimit()
+        && first.askedIn == null
+        && now - first.queuedAt < BATCH_LINGER) {
+      return null;
+    }
+    Batch batch = packer.pack(calls.queued, purposeOf(first), heaviest);
+    long weight = packer.weight(batch.load());
+    if (weight > heaviest) {
+      monitor.tooHeavy(weight);
+      calls.queued.addLast(first);
+      return null;
+    }
+    monitor.fits();
+    return batch;
+  }
+
+  private Tally.Purpose purposeOf(Call first) {
+    if (first.askedIn == null) {
+      return Tally.Purpose.FIRST;
+    }
+    return first.replacing && tally.hedgesLeft() > 0 ? Tally.Purpose.HEDGE : Tally.Purpose.RETRY;
+  }
+
+  /** The site as its sender and its requests see it. */
+  private final class Requests implements Source, Batch.Listener {
+    @Override
+    public Account account() {
+      return account;
+    }
+
+    @Override
+    public Tally tally() {
+      return tally;
+    }
+
+    @Override
+    public int waiting() {
+      return Math.ceilDiv(backlog() + stragglers.due.size(), packer.groupLimit());
+    }
+
+    @Override
+    public @Nullable Request next(long now, long heaviest) {
+      if (isProbeDue(now)) {
+        Batch probe = packer.probe(probePrompt());
+        if (packer.weight(probe.load()) <= heaviest) {
+          return probe;
+        }
+      }
+      boolean paused = monitor.breaker.isOpen() || tally.isInDoubt() || !host.mayBuy();
+      return paused ? null : nextRows(now, heaviest);
+    }
+
+    @Override
+    public void tick(long now) {
+      if (calls.anyWaiting() && isFailingOver(now)) {
+        host.failOver();
+      }
+      hedge(now);
+      offer(now);
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      host.fail(error);
+    }
+
+    @Override
+    public void sent(Batch batch, long now) {
+      Evidence.Period period = evidence.periodOf(now);
+      batch.number(monitor.breaker.send(), period);
+      open.add(batch);
+      openProbes += batch.isProbe() ? 1 : 0;
+      for (Call call : batch.calls) {
+        endReplacement(call);
+        if (call.state == Call.State.SENT) {
+          call.hedges++;
+          stragglers.due.remove(call);
+        }
+        if (call.askedIn == null) {
+          call.askedIn = period;
+          evidence.asked(period);
+        }
+      }
+    }
+
+    @Override
+    public void ended(Batch batch, Outcome outcome, long now) {
+      boolean answered = outcome instanceof Outcome.Answered;
+      // A replacement has no rival to beat, only the time after which it would straggle too.
+      closeOut(batch, answered && now - batch.sentAt < tally.hedgeAfterNanos());
+      if (batch.isInherited()) {
+        Replies.inherited(batch, outcome);
+      } else {
+        workingPrompt = answered ? batch.prompt() : workingPrompt;
+        replies.ended(batch, outcome, now);
+      }
+    }
+
+    @Override
+    public void lost(Batch batch, String cause, long now) {
+      closeOut(batch, false);
+      if (!batch.isInherited()) {
+        replies.lost(batch, cause, now);
+      }
+    }
+
+    @Override
+    public void aborted(Batch batch) {
+      closeOut(batch, false);
+    }
+
+    private void closeOut(Batch batch, boolean won) {
+      boolean wasOpen = open.remove(batch);
+      checkState(wasOpen, "a request ended at a site that did not have it");
+      openProbes -= batch.isProbe() ? 1 : 0;
+      if (batch.purpose() == Tally.Purpose.HEDGE && !batch.isInherited()) {
+        tally.hedgeEnded(won);
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.lanternfish.calls.batch;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.calls.spending.Tally;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/** Finds the calls of one site that are worth asking a second time. */
+final class Stragglers {
+  private static final int MOST_HEDGES = 4;
+
+  final SequencedSet<Call> due = new LinkedHashSet<>();
+  private final Set<Call> urgent = new LinkedHashSet<>();
+  private final Tally tally;
+
+  Stragglers(Tally tally) {
+    this.tally = tally;
+  }
+
+  /** Rows wait behind this one, so it is hedged even while there is more to send. */
+  void hurry(Call call) {
+    urgent.add(call);
+  }
+
+  void forget(Call call) {
+    if (!urgent.isEmpty() || !due.isEmpty()) {
+      urgent.remove(call);
+      due.remove(call);
+    }
+  }
+
+  /** {@code sent} is empty while the statement has other things to wait for. */
+  void find(Set<Call> sent, long now) {
+    due.clear();
+    if (tally.hedgeAfterNanos() > 0) {
+      for (Call call : Iterables.concat(urgent, sent)) {
+        if (isDue(call, now)) {
+          due.add(call);
+        }
+      }
+    }
+  }
+
+  /** A call that has straggled once is hedged sooner again: so few do that it costs little. */
+  boolean isDue(Call call, long now) {
+    long after = tally.hedgeAfterNanos();
+    return now - call.lastSentAt() > (call.hedges == 0 ? after : after * 2 / 3)
+        && call.state == Call.State.SENT
+        && call.hedges < MOST_HEDGES
+        && call.isWanted();
+  }
+
+  /** The requests to give up for a fresh try, which a row gets once. */
+  List<Batch> replaceable(Set<Batch> open, long now) {
+    return tally.hedgeAfterNanos() == 0
+        ? List.of()
+        : open.stream()
+            .takeWhile(batch -> now - batch.sentAt > tally.hedgeAfterNanos())
+            .filter(batch -> !batch.isProbe() && !batch.isInherited())
+            .filter(batch -> batch.calls.stream().allMatch(c -> c.hedges == 0 && isDue(c, now)))
+            .toList();
+  }
+}

@@ -1,0 +1,311 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.batch.Call;
+import dev.lanternfish.calls.batch.SiteQueue;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import io.airlift.slice.Slice;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The one pursuit of a key on this owner, which every equal ask joins. It stands in the queue of
+ * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
+ * only to the statement that met it, and the others then ask for themselves.
+ */
+final class Flight {
+  static final int BYTES = 256;
+
+  /** One ask. It hears one of the last two, unless it leaves first. */
+  interface Waiter {
+    /** A request for it has left, at that time or before it came. */
+    void departed(long sentAt);
+
+    void answer(Result result, Frame.Source source);
+
+    /** It came without its text, which is needed after all. */
+    void needText();
+  }
+
+  private final Map<CallKey, Flight> table;
+  private final Loop loop;
+  private final CallKey key;
+  private final Room.Share host;
+  private final List<Interest> interests = new ArrayList<>(1);
+  private final List<Call.Carrier> carriers = new ArrayList<>(1);
+  private Texts.@Nullable Text text;
+  private Result.@Nullable Value value;
+  private long lastSentAt;
+  private boolean over;
+
+  /** {@code host} is charged for its memory. */
+  Flight(Map<CallKey, Flight> table, Loop loop, CallKey key, Room.Share host) {
+    this.table = table;
+    this.loop = loop;
+    this.key = key;
+    this.host = host;
+    host.hold(BYTES);
+    Flight rival = table.put(key, this);
+    checkState(rival == null, "a key has two flights");
+  }
+
+  /** The site that should look after an open request whose own site has ended. */
+  static @Nullable SiteQueue heirOf(Call call) {
+    for (Interest other : ((Interest) call).flight().interests) {
+      if (other.isWanted()) {
+        return other.site.queue();
+      }
+    }
+    return null;
+  }
+
+  boolean hasText() {
+    return text != null;
+  }
+
+  /**
+   * @throws SqlException if the disk fails
+   */
+  void supply(Slice given) {
+    try {
+      text = host.keep(given);
+    } finally {
+      if (text == null) {
+        moveOn();
+      }
+    }
+  }
+
+  Interest join(Site site, Prompt prompt, Waiter waiter) {
+    checkState(!over, "an ask joined a flight that is over");
+    Interest interest = interestOf(site);
+    if (interest == null) {
+      interest = new Interest(site, prompt);
+      interests.add(interest);
+      site.outcomes().lookUp(key, prompt.question(), interest, site.queue().backlog());
+    }
+    interest.waiters.add(waiter);
+    if (interest.state() != Call.State.NEW && interest.state() != Call.State.QUEUED) {
+      waiter.departed(lastSentAt);
+    }
+    return interest;
+  }
+
+  private @Nullable Interest interestOf(Site site) {
+    for (Interest interest : interests) {
+      if (interest.site == site) {
+        return interest;
+      }
+    }
+    return null;
+  }
+
+  private boolean isUnderWay() {
+    for (Interest interest : interests) {
+      if (interest.state() == Call.State.FAILED) {
+        return true;
+      }
+    }
+    return !carriers.isEmpty();
+  }
+
+  /** With no request open, it lets the next site try, or ends if none wants to. */
+  private void moveOn() {
+    if (over || isUnderWay()) {
+      return;
+    }
+    for (int i = interests.size() - 1; i >= 0; i--) {
+      Interest interest = interests.get(i);
+      if (interest.isWanted()) {
+        interest.site.queue().retry(interest);
+      } else {
+        interest.drop();
+      }
+    }
+    if (interests.isEmpty()) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    over = true;
+    table.remove(key);
+    host.hold(-BYTES);
+    if (text != null) {
+      host.release(text);
+    }
+  }
+
+  /** One site's part in the flight. */
+  final class Interest extends Call implements Outcomes.Reader {
+    private final Site site;
+
+    /** Thousands of equal rows can wait here, and leave one by one. */
+    private final Collection<Waiter> waiters = new ArrayDeque<>(1);
+
+    private Interest(Site site, Prompt prompt) {
+      super(prompt);
+      this.site = site;
+    }
+
+    private Flight flight() {
+      return Flight.this;
+    }
+
+    /** A request that is sent is paid for, so its outcome is awaited while its statement lives. */
+    void leave(Waiter waiter) {
+      waiters.remove(waiter);
+      if (waiters.isEmpty() && state() != State.SENT && state() != State.FAILED) {
+        abandoned();
+      }
+    }
+
+    /** Whether moving the ask to another owner would pay for it twice. */
+    boolean isCommitted() {
+      return isUnderWay();
+    }
+
+    void hurry() {
+      site.queue().hurry(this);
+    }
+
+    @Override
+    public void found(Result result, Frame.Source source) {
+      if (state() == State.NEW) {
+        deliver(result, source);
+        moveOn();
+      }
+    }
+
+    @Override
+    public void missed() {
+      if (state() != State.NEW) {
+        return;
+      }
+      if (value != null) {
+        deliver(value, Frame.Source.SHARED);
+      } else if (text == null) {
+        drop();
+        waiters.forEach(Waiter::needText);
+        moveOn();
+      } else {
+        long now = loop.nanos();
+        site.fed().accept(now);
+        site.queue().submit(this, now);
+        if (state() == State.SENT) {
+          waiters.forEach(waiter -> waiter.departed(lastSentAt));
+        }
+      }
+    }
+
+    @Override
+    protected int textBytes() {
+      return requireNonNull(text).length();
+    }
+
+    @Override
+    protected byte[] text() {
+      return requireNonNull(text).read();
+    }
+
+    @Override
+    protected boolean isWanted() {
+      return !waiters.isEmpty();
+    }
+
+    @Override
+    protected boolean isUnderWay() {
+      return Flight.this.isUnderWay();
+    }
+
+    @Override
+    protected long lastSentAt() {
+      return lastSentAt;
+    }
+
+    @Override
+    protected void departed(Carrier request, long now) {
+      checkState(!over, "an input that has its answer was sent");
+      carriers.add(request);
+      lastSentAt = now;
+      for (Interest interest : interests) {
+        interest.site.queue().follow(interest);
+        for (Waiter waiter : interest.waiters) {
+          waiter.departed(now);
+        }
+      }
+    }
+
+    @Override
+    protected void cameBack(Carrier request) {
+      carriers.remove(request);
+      moveOn();
+    }
+
+    /** A site that is still looking in the store may find a failure of its own there. */
+    @Override
+    protected void answered(Result.Value answer, String servedBy) {
+      if (over) {
+        return;
+      }
+      site.outcomes().store(key, prompt().question(), answer);
+      value = answer;
+      finish();
+      for (int i = interests.size() - 1; i >= 0; i--) {
+        Interest interest = interests.get(i);
+        if (interest.state() != State.NEW) {
+          interest.deliver(answer, interest == this ? Frame.Source.PAID : Frame.Source.SHARED);
+        }
+      }
+      while (!carriers.isEmpty()) {
+        carriers.removeLast().release();
+      }
+    }
+
+    @Override
+    protected void failed(Result.Failure failure) {
+      site.outcomes().store(key, prompt().question(), failure);
+      for (Interest interest : List.copyOf(interests)) {
+        if (interest.site.share() == site.share()
+            && interest.prompt().question().equals(prompt().question())) {
+          interest.deliver(failure, interest == this ? Frame.Source.PAID : Frame.Source.SHARED);
+        }
+      }
+      moveOn();
+    }
+
+    @Override
+    protected void abandoned() {
+      checkState(waiters.isEmpty(), "a call was dropped while rows wait for it");
+      drop();
+      moveOn();
+    }
+
+    /** One row caused the request, and the others share it. */
+    private void deliver(Result result, Frame.Source source) {
+      drop();
+      for (Waiter waiter : waiters) {
+        site.tally().answered(source);
+        waiter.answer(result, source);
+        source = source == Frame.Source.PAID ? Frame.Source.SHARED : source;
+      }
+      waiters.clear();
+    }
+
+    private void drop() {
+      if (interests.remove(this)) {
+        site.queue().remove(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+/** The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not. */
+final class InboundLane {
+  static final int ASK_BYTES = 128;
+
+  /** The link that the lane is on. */
+  interface Reply {
+    void send(Frame.ToAsker frame);
+
+    /** Has the link flushed, the sooner the larger a part {@code held} is of {@code open}. */
+    void flush(InboundLane lane, int held, int open);
+  }
+
+  final StatementContext statement;
+  final CallSite callSite;
+  private final int id;
+  private final Reply link;
+  private final Map<Integer, Ask> asks = new LinkedHashMap<>();
+  private @Nullable Question question;
+  private @Nullable Prompt prompt;
+  private @Nullable Site site;
+  private int departed;
+  private int departedAsTold;
+  private int heldFrames;
+  private int heldDepartures;
+
+  InboundLane(Frame.Open open, Reply link) {
+    id = open.lane();
+    statement = open.statement();
+    callSite = open.site();
+    this.link = link;
+  }
+
+  void use(Question question) {
+    this.question = question;
+    prompt = null;
+  }
+
+  /** Null until it is attached, and again once that site has ended. */
+  @Nullable Site site() {
+    return site;
+  }
+
+  void attach(Site site) {
+    this.site = site;
+  }
+
+  void ask(int askId, Flight flight, long now) {
+    Site own = requireNonNull(site);
+    if (prompt == null) {
+      prompt = own.queue().prompt(requireNonNull(question));
+    }
+    Ask ask = new Ask(askId, own.share(), now);
+    asks.put(askId, ask);
+    ask.interest = flight.join(own, prompt, ask);
+  }
+
+  void withdraw(int askId) {
+    if (asks.get(askId) instanceof Ask ask) {
+      ask.leave();
+      link.flush(this, 0, asks.size());
+    }
+  }
+
+  /** Gives the ask back, unless its request is at the gateway. */
+  void recall(int askId) {
+    if (asks.get(askId) instanceof Ask ask && !ask.interest().isCommitted()) {
+      ask.leave();
+      giveBack(askId, false);
+    }
+  }
+
+  void hurry(int askId) {
+    if (asks.get(askId) instanceof Ask ask) {
+      ask.interest().hurry();
+    }
+  }
+
+  void giveBack(int askId, boolean busy) {
+    send(new Frame.Returned(id, askId, busy));
+  }
+
+  void failOver() {
+    List<Integer> free =
+        asks.values().stream().filter(ask -> !ask.interest().isCommitted()).map(a -> a.id).toList();
+    if (!free.isEmpty()) {
+      send(new Frame.FailOver(id));
+      free.forEach(this::recall);
+    }
+  }
+
+  void fail(SqlException error) {
+    close();
+    send(new Frame.Failed(id, error));
+  }
+
+  /** The asker tries again, slowly, in case the statement lives on. */
+  void detach() {
+    for (Ask ask : List.copyOf(asks.values())) {
+      ask.leave();
+      giveBack(ask.id, true);
+    }
+    site = null;
+    prompt = null;
+  }
+
+  void close() {
+    List.copyOf(asks.values()).forEach(Ask::leave);
+  }
+
+  /** The link is being flushed. */
+  void flushed() {
+    heldFrames = 0;
+    heldDepartures = 0;
+    if (departed != departedAsTold) {
+      departedAsTold = departed;
+      link.send(new Frame.Departed(id, departed));
+    }
+  }
+
+  private void send(Frame.ToAsker frame) {
+    link.send(frame);
+    link.flush(this, ++heldFrames, asks.size());
+  }
+
+  private final class Ask implements Flight.Waiter {
+    private final int id;
+    private final Room.Share share;
+    private final long since;
+    private Flight.@Nullable Interest interest;
+    private int queueMillis = -1;
+
+    Ask(int id, Room.Share share, long now) {
+      this.id = id;
+      this.share = share;
+      since = now;
+      share.hold(ASK_BYTES);
+    }
+
+    Flight.Interest interest() {
+      return requireNonNull(interest);
+    }
+
+    /** The asker tops up its queue by these, so they are urgent when little is queued. */
+    @Override
+    public void departed(long sentAt) {
+      if (queueMillis < 0) {
+        queueMillis = Math.clamp((sentAt - since) / 1_000_000, 0, Integer.MAX_VALUE);
+        departed++;
+        link.flush(InboundLane.this, ++heldDepartures, asks.size() - departed);
+      }
+    }
+
+    @Override
+    public void answer(Result result, Frame.Source source) {
+      end();
+      send(new Frame.Answered(InboundLane.this.id, id, source, Math.max(0, queueMillis), result));
+    }
+
+    @Override
+    public void needText() {
+      end();
+      giveBack(id, false);
+    }
+
+    void leave() {
+      end();
+      interest().leave(this);
+    }
+
+    private void end() {
+      boolean waited = asks.remove(id, this);
+      checkState(waited, "an ask ended twice");
+      share.hold(-ASK_BYTES);
+      departed -= queueMillis < 0 ? 0 : 1;
+    }
+  }
+}

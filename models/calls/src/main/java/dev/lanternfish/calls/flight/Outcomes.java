@@ -1,0 +1,275 @@
+package dev.lanternfish.calls.flight;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.AnswerIdentity;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one statement finds of one model in the store, and leaves there. Values are for everyone. A
+ * row's failure is kept under a key that only this run of the statement looks for, so that it is
+ * bought once, through replays and takeovers, and a call has one outcome wherever it is used.
+ */
+final class Outcomes implements Flusher.Flushable {
+  /** A replay needs the statement's own answers, even of a model whose cache_ttl is zero. */
+  private static final long SHORTEST_KEEP_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  /** A question is marked as answered in so many of the shards that its first values fall in. */
+  private static final int QUESTION_MARKS = 4;
+
+  private static final byte[] MARK = {1};
+
+  /** Hears once what the store has. */
+  interface Reader {
+    void found(Result result, Frame.Source source);
+
+    void missed();
+  }
+
+  private final Storage storage;
+  private final Loop loop;
+  private final Flusher flusher;
+  private final StatementContext statement;
+  private final Room.Share share;
+  private final Model model;
+  private final Shelf shelf;
+  private final long writer;
+  private final long run;
+  private final long startedAtMillis;
+  private final List<Search> held = new ArrayList<>();
+  private int questionMarks;
+  private boolean sawValue;
+
+  /**
+   * A shard is marked with the run's first failure in it. Until a look-up finds that it has no
+   * mark, each miss there also looks for a failure.
+   */
+  private BitSet checkedShards = new BitSet();
+
+  private BitSet cleanShards = new BitSet();
+  private final BitSet markedShards = new BitSet();
+
+  Outcomes(
+      Storage storage,
+      Loop loop,
+      Flusher flusher,
+      StatementContext statement,
+      Room.Share share,
+      Model model) {
+    this.storage = storage;
+    this.loop = loop;
+    this.flusher = flusher;
+    this.statement = statement;
+    this.share = share;
+    this.model = model;
+    shelf = Shelf.of(model);
+    writer = Deal.hash(statement.id());
+    // A failure under one cap says nothing about another.
+    run = Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
+    startedAtMillis = loop.epochMillis();
+  }
+
+  /**
+   * While a miss would only join a long queue, look-ups go together, which saves waking the store's
+   * thread for each message.
+   */
+  void lookUp(CallKey key, Question question, Reader reader, int queued) {
+    Search search = new Search(key, question, reader);
+    if (queued == 0 && held.isEmpty()) {
+      search.start();
+    } else {
+      held.add(search);
+      flusher.schedule(this, held.size(), queued);
+    }
+  }
+
+  @Override
+  public void flush() {
+    held.forEach(Search::start);
+    held.clear();
+  }
+
+  /** Another owner may have had its shards for a while. */
+  void dealsChanged() {
+    checkedShards = new BitSet();
+    cleanShards = new BitSet();
+  }
+
+  void store(CallKey key, Question question, Result.Value value) {
+    put(key, value.bytes());
+    sawValue = true;
+    if (questionMarks < QUESTION_MARKS) {
+      questionMarks++;
+      put(CallKey.inShard(key.shard(), markOf(question)), MARK);
+    }
+  }
+
+  void store(CallKey key, Question question, Result.Failure failure) {
+    cleanShards.clear(key.shard());
+    if (!markedShards.get(key.shard())) {
+      markedShards.set(key.shard());
+      put(CallKey.inShard(key.shard(), run), MARK);
+    }
+    put(failureKey(key, question), Json.write(failure));
+  }
+
+  /** Whether any statement has had a value for the question, as far as these shards know. */
+  void findEarlierAnswers(Question question, int[] shards, Consumer<Boolean> listener) {
+    if (sawValue || shards.length == 0) {
+      listener.accept(sawValue);
+      return;
+    }
+    long mark = markOf(question);
+    List<Boolean> found = new ArrayList<>();
+    for (int shard : shards) {
+      get(
+          CallKey.inShard(shard, mark),
+          stored -> {
+            found.add(stored != null);
+            if (found.size() == shards.length) {
+              listener.accept(found.contains(true));
+            }
+          });
+    }
+  }
+
+  private long markOf(Question question) {
+    return Hashing.farmHashFingerprint64().hashBytes(AnswerIdentity.of(model, question)).asLong();
+  }
+
+  private CallKey failureKey(CallKey key, Question question) {
+    return key.derive(run + question.size().tokens());
+  }
+
+  private void put(CallKey key, byte[] value) {
+    long now = loop.epochMillis();
+    long expiresAt = now + Math.max(SHORTEST_KEEP_MILLIS, model.cacheTtl().toMillis());
+    storage.put(shelf, key, new Stored(now, expiresAt, writer, value));
+  }
+
+  private void get(CallKey key, Consumer<@Nullable Stored> listener) {
+    storage.lookUp(
+        shelf,
+        new AnswerStore.Lookup() {
+          @Override
+          public CallKey key() {
+            return key;
+          }
+
+          @Override
+          public boolean isOneOfMany() {
+            return isLarge();
+          }
+
+          @Override
+          public void found(@Nullable Stored stored) {
+            listener.accept(stored);
+          }
+        });
+  }
+
+  private boolean isLarge() {
+    return statement.job() || share.isLarge();
+  }
+
+  private boolean mayHaveFailures(int shard) {
+    if (!checkedShards.get(shard)) {
+      checkedShards.set(shard);
+      BitSet clean = cleanShards;
+      get(
+          CallKey.inShard(shard, run),
+          mark -> clean.set(shard, mark == null && !markedShards.get(shard)));
+    }
+    return !cleanShards.get(shard);
+  }
+
+  /** How the statement may use a stored answer, or null if it may not. */
+  private Frame.@Nullable Source reuse(Stored stored) {
+    if (stored.writer() == writer) {
+      return Frame.Source.SHARED;
+    }
+    if (!statement.models().cache()) {
+      return stored.storedAtMillis() > startedAtMillis ? Frame.Source.SHARED : null;
+    }
+    long age = Math.max(0, loop.epochMillis() - stored.storedAtMillis());
+    return age < model.cacheTtl().toMillis() ? Frame.Source.CACHED : null;
+  }
+
+  /** The run's own failure outranks a value that another statement has bought since. */
+  private final class Search implements AnswerStore.Lookup {
+    private final CallKey key;
+    private final Question question;
+    private final Reader reader;
+    private int pending = 1;
+    private @Nullable Stored value;
+    private @Nullable Stored failure;
+
+    Search(CallKey key, Question question, Reader reader) {
+      this.key = key;
+      this.question = question;
+      this.reader = reader;
+    }
+
+    void start() {
+      if (mayHaveFailures(key.shard())) {
+        pending++;
+        get(
+            failureKey(key, question),
+            stored -> {
+              failure = stored;
+              arrived();
+            });
+      }
+      storage.lookUp(shelf, this);
+    }
+
+    @Override
+    public CallKey key() {
+      return key;
+    }
+
+    @Override
+    public boolean isOneOfMany() {
+      return isLarge();
+    }
+
+    @Override
+    public void found(@Nullable Stored stored) {
+      value = stored;
+      arrived();
+    }
+
+    private void arrived() {
+      if (--pending > 0) {
+        return;
+      }
+      if (failure != null) {
+        reader.found(Json.read(failure.value(), Result.Failure.class), Frame.Source.SHARED);
+      } else if (value != null
+          && reuse(value) instanceof Frame.Source source
+          && question.shape().isAnswer(value.value())) {
+        sawValue = true;
+        reader.found(new Result.Value(value.value()), source);
+      } else {
+        reader.missed();
+      }
+    }
+  }
+}

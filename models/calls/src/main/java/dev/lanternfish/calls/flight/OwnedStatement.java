@@ -1,0 +1,175 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.batch.RemoteModel;
+import dev.lanternfish.calls.batch.SiteQueue;
+import dev.lanternfish.calls.send.Senders;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.net.Peer;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** One statement at one owner, for as long as its account lasts. */
+final class OwnedStatement implements Account.Spender {
+  /** An empty queue that is fed more often than this only means that the scan is slow. */
+  private static final long DRY_AFTER = MILLISECONDS.toNanos(200);
+
+  /** What all of an owner's statements use. */
+  record Services(
+      Loop loop,
+      Flusher flusher,
+      Storage storage,
+      Senders senders,
+      Membership membership,
+      Function<Model, RemoteModel> remoteModels) {}
+
+  private final Services services;
+  private final Account account;
+  private final Room.Share share;
+  private final Runnable onEnd;
+  private final Map<CallSite, Site> sites = new LinkedHashMap<>();
+  private final Map<Model, Outcomes> outcomes = new LinkedHashMap<>();
+  private final Set<InboundLane> lanes = new LinkedHashSet<>();
+  private @Nullable SqlException failure;
+  private long fedAt;
+
+  OwnedStatement(Services services, Account account, Room.Share share, Runnable onEnd) {
+    this.services = services;
+    this.account = account;
+    this.share = share;
+    this.onEnd = onEnd;
+    fedAt = services.loop().nanos();
+  }
+
+  /** Gives the lane its site, or tells it that the statement has failed. */
+  void attach(InboundLane lane) {
+    if (failure != null) {
+      lane.fail(failure);
+    } else {
+      lanes.add(lane);
+      lane.attach(sites.computeIfAbsent(lane.callSite, this::open));
+    }
+  }
+
+  void forget(InboundLane lane) {
+    lanes.remove(lane);
+  }
+
+  void dealsChanged() {
+    outcomes.values().forEach(Outcomes::dealsChanged);
+  }
+
+  private Site open(CallSite site) {
+    Outcomes stored =
+        outcomes.computeIfAbsent(
+            site.model(),
+            model ->
+                new Outcomes(
+                    services.storage(),
+                    services.loop(),
+                    services.flusher(),
+                    account.statement(),
+                    share,
+                    model));
+    var queue =
+        new SiteQueue(
+            services.loop(),
+            account,
+            site,
+            services.senders().of(site.model().gateway()),
+            services.remoteModels().apply(site.model()),
+            new SiteHost(site, stored));
+    return new Site(queue, account.tally(site), stored, share, now -> fedAt = now);
+  }
+
+  @Override
+  public long backlog() {
+    long backlog = 0;
+    for (Site site : sites.values()) {
+      backlog += site.queue().backlog();
+    }
+    return backlog;
+  }
+
+  @Override
+  public void resume() {
+    sites.values().forEach(site -> site.queue().resume());
+  }
+
+  @Override
+  public void fail(SqlException error) {
+    if (failure == null) {
+      failure = error;
+      for (InboundLane lane : lanes) {
+        lane.fail(error);
+        lane.detach();
+      }
+      lanes.clear();
+    }
+  }
+
+  /** Requests that another live statement shares go on. */
+  @Override
+  public void end() {
+    lanes.forEach(InboundLane::detach);
+    lanes.clear();
+    sites.values().forEach(site -> site.queue().close(Flight::heirOf));
+    onEnd.run();
+  }
+
+  private final class SiteHost implements SiteQueue.Host {
+    private final CallSite site;
+    private final Outcomes stored;
+
+    SiteHost(CallSite site, Outcomes stored) {
+      this.site = site;
+      this.stored = stored;
+    }
+
+    @Override
+    public boolean hasRunDry(long now) {
+      return now - fedAt > DRY_AFTER && backlog() == 0;
+    }
+
+    @Override
+    public boolean mayBuy() {
+      return services.storage().hasRoom();
+    }
+
+    @Override
+    public void findEarlierAnswers(Prompt prompt, Consumer<Boolean> found) {
+      Peer self = services.membership().self().peer();
+      Optional<Deal> deal = services.membership().deal(site.model().gateway().name());
+      int[] owned =
+          IntStream.range(0, Deal.SHARDS)
+              .filter(shard -> deal.isPresent() && deal.get().owner(shard).equals(self))
+              .toArray();
+      stored.findEarlierAnswers(prompt.question(), owned, found);
+    }
+
+    @Override
+    public void failOver() {
+      lanes.stream().filter(lane -> lane.callSite.equals(site)).forEach(InboundLane::failOver);
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      OwnedStatement.this.fail(error);
+    }
+  }
+}

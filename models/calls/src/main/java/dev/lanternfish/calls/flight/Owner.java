@@ -1,0 +1,154 @@
+package dev.lanternfish.calls.flight;
+
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.calls.batch.RemoteModel;
+import dev.lanternfish.calls.send.Senders;
+import dev.lanternfish.calls.send.Transmitter;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Question;
+import dev.lanternfish.net.Link;
+import io.airlift.slice.Slice;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A node's owning side. It takes asks for any shard, up to a bound in bytes. */
+public final class Owner {
+  private static final int REMEMBERED_MODELS = 1000;
+
+  private final Loop loop;
+  private final Flusher flusher;
+  private final Accounts accounts;
+  private final Room room;
+  private final OwnedStatement.Services services;
+  private final Map<Link, AskerLink> links = new HashMap<>();
+  private final Map<StatementContext, OwnedStatement> statements = new LinkedHashMap<>();
+  private final Map<CallKey, Flight> flights = new HashMap<>();
+  private final Map<List<Object>, RemoteModel> remoteModels =
+      CacheBuilder.newBuilder()
+          .maximumSize(REMEMBERED_MODELS)
+          .<List<Object>, RemoteModel>build()
+          .asMap();
+
+  /** What only a worker has. */
+  public record Resources(
+      Storage storage, Transmitter.Factory transmitters, Spool spool, long memoryBytes) {}
+
+  public Owner(Loop loop, Flusher flusher, Cluster cluster, Accounts accounts, Resources resources) {
+    this.loop = loop;
+    this.flusher = flusher;
+    this.accounts = accounts;
+    room = new Room(resources.memoryBytes(), resources.spool());
+    services =
+        new OwnedStatement.Services(
+            loop,
+            flusher,
+            resources.storage(),
+            new Senders(loop, cluster, resources.transmitters()),
+            cluster.membership(),
+            model ->
+                remoteModels.computeIfAbsent(
+                    List.of(model.gateway().url(), model.remoteName()), _ -> new RemoteModel()));
+  }
+
+  /** Any thread. */
+  public long callsInFlight() {
+    return services.senders().inFlight();
+  }
+
+  /** Any thread. */
+  public long bufferedBytes() {
+    return room.bytes();
+  }
+
+  public void dealsChanged() {
+    statements.values().forEach(OwnedStatement::dealsChanged);
+  }
+
+  public void receive(Link from, List<Frame> frames) {
+    AskerLink link = links.computeIfAbsent(from, _ -> new AskerLink(from, flusher));
+    long now = loop.nanos();
+    for (Frame frame : frames) {
+      receive(link, (Frame.ToOwner) frame, now);
+    }
+  }
+
+  public void closed(Link from) {
+    if (links.remove(from) instanceof AskerLink link) {
+      link.lanes.values().forEach(this::close);
+    }
+  }
+
+  private void receive(AskerLink link, Frame.ToOwner frame, long now) {
+    switch (frame) {
+      case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
+          ask(link.lane(lane), id, key, text, now);
+      case Frame.Peek(int lane, int id, CallKey key) -> ask(link.lane(lane), id, key, null, now);
+      case Frame.Open open -> link.lanes.put(open.lane(), new InboundLane(open, link));
+      case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
+      case Frame.Withdraw(int lane, int id) -> link.lane(lane).withdraw(id);
+      case Frame.Recall(int lane, int id) -> link.lane(lane).recall(id);
+      case Frame.Hedge(int lane, int id) -> link.lane(lane).hurry(id);
+      case Frame.Close(int lane) -> {
+        close(link.lane(lane));
+        link.lanes.remove(lane);
+      }
+      case Frame.Ping() -> link.pong();
+    }
+  }
+
+  private void close(InboundLane lane) {
+    lane.close();
+    if (statements.get(lane.statement) instanceof OwnedStatement statement) {
+      statement.forget(lane);
+    }
+  }
+
+  private void ask(InboundLane lane, int id, CallKey key, @Nullable Slice text, long now) {
+    if (lane.site() == null) {
+      statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
+    }
+    if (!(lane.site() instanceof Site site)) {
+      return;
+    }
+    Flight flight = flights.get(key);
+    Slice needed = flight != null && flight.hasText() ? null : text;
+    int overhead = InboundLane.ASK_BYTES + (flight == null ? Flight.BYTES : 0);
+    if (!site.share().admits(overhead, needed == null ? 0 : needed.length())) {
+      lane.giveBack(id, true);
+      return;
+    }
+    if (flight == null) {
+      flight = new Flight(flights, loop, key, site.share());
+    }
+    try {
+      if (needed != null) {
+        flight.supply(needed);
+      }
+    } catch (SqlException diskFailed) {
+      // The ask comes again, and is kept in memory once there is room.
+      lane.giveBack(id, true);
+      return;
+    }
+    lane.ask(id, flight, now);
+  }
+
+  private OwnedStatement admit(StatementContext context) {
+    Account account = accounts.of(context);
+    var statement =
+        new OwnedStatement(services, account, room.new Share(), () -> statements.remove(context));
+    account.attach(statement);
+    return statement;
+  }
+}

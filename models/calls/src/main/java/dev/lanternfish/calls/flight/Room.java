@@ -1,0 +1,75 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.core.Spool;
+import io.airlift.slice.Slice;
+import java.util.concurrent.atomic.AtomicLong;
+import static com.google.common.base.Preconditions.checkState;
+
+/** An owner's memory and disk for calls, with the last quarter kept for small statements. */
+final class Room {
+  private static final int SMALL_SHARE_ONE_IN = 64;
+  private static final int LARGE_STATEMENT_BYTES = 256 << 10;
+
+  /** The texts that one statement may have on this node's disk. */
+  private static final long DISK_BYTES = 2L << 30;
+
+  private final long limit;
+  private final Texts texts;
+  private final AtomicLong bytes = new AtomicLong();
+
+  Room(long memoryBytes, Spool spool) {
+    limit = memoryBytes;
+    texts = new Texts(spool, memoryBytes / 4);
+  }
+
+  /** Any thread. */
+  long bytes() {
+    return bytes.get();
+  }
+
+  /** One statement's part. */
+  final class Share {
+    private long held;
+    private long spooled;
+
+    /** A statement that holds nothing gets in whatever its size, so that none waits for ever. */
+    boolean admits(int overhead, int textBytes) {
+      boolean spools = texts.wouldSpool(textBytes);
+      long size = overhead + (spools ? 0L : textBytes);
+      long all = bytes.getPlain();
+      boolean small = held == 0 || held + size <= limit / SMALL_SHARE_ONE_IN;
+      return (small ? all < limit : all + size <= limit / 4 * 3)
+          && (!spools || spooled < DISK_BYTES);
+    }
+
+    boolean isLarge() {
+      return held + spooled > LARGE_STATEMENT_BYTES;
+    }
+
+    void hold(long change) {
+      held += change;
+      checkState(held >= 0, "more memory was given back than was held");
+      bytes.setRelease(bytes.getPlain() + change);
+    }
+
+    Texts.Text keep(Slice text) {
+      Texts.Text kept = texts.keep(text);
+      count(kept, kept.length());
+      return kept;
+    }
+
+    void release(Texts.Text text) {
+      count(text, -text.length());
+      text.release();
+    }
+
+    private void count(Texts.Text text, long change) {
+      if (text.isSpooled()) {
+        spooled += change;
+      } else {
+        hold(change);
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package dev.lanternfish.calls.flight;
+
+import dev.lanternfish.calls.batch.SiteQueue;
+import dev.lanternfish.calls.spending.Tally;
+import java.util.function.LongConsumer;
+
+/**
+ * One call site of one statement at its owner.
+ *
+ * @param share the statement's memory, and so the same for all its sites
+ * @param fed hears when a call joins the queue
+ */
+record Site(SiteQueue queue, Tally tally, Outcomes outcomes, Room.Share share, LongConsumer fed) {}

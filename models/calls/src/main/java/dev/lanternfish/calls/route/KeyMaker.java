@@ -1,0 +1,61 @@
+package dev.lanternfish.calls.route;
+
+import com.google.common.primitives.Longs;
+import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.AnswerIdentity;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Question;
+import io.airlift.slice.Slice;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** A call site with its arguments besides the text. It turns texts into keys. */
+final class KeyMaker {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(KeyMaker::sha256);
+
+  final List<Object> options;
+  final Question question;
+  private final byte[] digest;
+  private final boolean sampled;
+
+  KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
+    this.options = options;
+    question = site.function().question(options);
+    sampled = !site.model().reuseAnswers();
+    MessageDigest hash = SHA_256.get();
+    hash.update(Longs.toByteArray(Shelf.of(site.model()).id()));
+    hash.update(AnswerIdentity.of(site.model(), question));
+    if (sampled) {
+      hash.update((site.id() + " " + statement.id()).getBytes(UTF_8));
+    } else if (site.model().sharing() == Model.Sharing.USER) {
+      hash.update(("user " + statement.user()).getBytes(UTF_8));
+    }
+    digest = hash.digest();
+  }
+
+  /** A sample belongs to one row of one statement, where a replay finds it again. */
+  CallKey key(Slice text, long sample) {
+    MessageDigest hash = SHA_256.get();
+    hash.update(digest);
+    if (sampled) {
+      hash.update(Longs.toByteArray(sample));
+    }
+    hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
+    return CallKey.read(ByteBuffer.wrap(hash.digest()));
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

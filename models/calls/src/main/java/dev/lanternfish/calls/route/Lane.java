@@ -1,0 +1,207 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallSite;
+import io.airlift.slice.Slices;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's calls of one site at one owner. An owner that is short of memory gives calls back, and
+ * the lane then keeps only as many open as were accepted, and a few more as answers come.
+ */
+final class Lane implements PendingCall.Place {
+  private static final double WINDOW_GROWTH = 1.0 / 8;
+  private static final int BYTES_PER_TURN = 32 << 10;
+  private static final int FRAME_BYTES = 48;
+
+  /** The call site whose lane it is. */
+  interface Client {
+    /** Whether so many answers were free that calls may leave their texts behind. */
+    boolean isReplaying();
+
+    /** Whether the call's shard is still the lane's owner's. */
+    boolean belongs(PendingCall call, Lane lane);
+
+    void route(PendingCall call);
+
+    /** Its owner needs the text, or has given up the call. */
+    void returned(PendingCall call);
+
+    void answered(PendingCall call, Frame.Answered frame);
+
+    /** So many more of the lane's calls have a request behind them; fewer, as those end. */
+    void departed(int more);
+
+    void failOver();
+
+    void fail(SqlException error);
+
+    /** Its link has closed. */
+    void lost(Lane lane);
+  }
+
+  /** The link that it shares with other lanes. */
+  interface Wire {
+    /** Has {@link #write} called, the sooner the larger a part {@code held} is of {@code open}. */
+    void schedule(Lane lane, int held, int open);
+
+    void send(Frame.ToOwner frame);
+
+    /** For a lane that is writing. */
+    void write(Frame.ToOwner frame);
+
+    void close(Lane lane);
+  }
+
+  final int id;
+  final CallSite site;
+  final Client client;
+  final Wire wire;
+  private final Deque<PendingCall> unsent = new ArrayDeque<>();
+  private final Map<Integer, PendingCall> sent = new HashMap<>();
+  private double window = Double.POSITIVE_INFINITY;
+  private @Nullable KeyMaker keys;
+  private int lastId;
+  private int departed;
+
+  Lane(int id, CallSite site, Client client, Wire wire) {
+    this.id = id;
+    this.site = site;
+    this.client = client;
+    this.wire = wire;
+  }
+
+  void add(PendingCall call) {
+    unsent.add(call);
+    wake();
+  }
+
+  private void wake() {
+    if (!unsent.isEmpty() && sent.size() < window) {
+      wire.schedule(this, unsent.size(), sent.size() - departed);
+    }
+  }
+
+  /** Writes one turn's worth, so that lanes share the link. Says whether it has more. */
+  boolean write() {
+    for (long bytes = 0; !unsent.isEmpty() && sent.size() < window; ) {
+      if (bytes >= BYTES_PER_TURN) {
+        return true;
+      }
+      PendingCall call = unsent.remove();
+      if (!call.isDone()) {
+        bytes += write(call);
+      }
+    }
+    return false;
+  }
+
+  private int write(PendingCall call) {
+    if (call.keys != keys) {
+      keys = call.keys;
+      wire.write(new Frame.Options(id, keys.question));
+    }
+    call.place = this;
+    call.id = ++lastId;
+    sent.put(call.id, call);
+    boolean peek = client.isReplaying() && !call.returned;
+    try {
+      wire.write(
+          peek
+              ? new Frame.Peek(id, call.id, call.key)
+              : new Frame.Ask(id, call.id, call.key, Slices.wrappedBuffer(call.text.read())));
+      if (call.urgent) {
+        wire.write(new Frame.Hedge(id, call.id));
+      }
+    } catch (SqlException diskFailed) {
+      client.fail(diskFailed);
+    }
+    return FRAME_BYTES + (peek ? 0 : call.text.length());
+  }
+
+  @Override
+  public void withdraw(PendingCall call) {
+    if (sent.remove(call.id, call)) {
+      wire.send(new Frame.Withdraw(id, call.id));
+      wake();
+    }
+  }
+
+  @Override
+  public void hedge(PendingCall call) {
+    if (sent.get(call.id) == call) {
+      wire.send(new Frame.Hedge(id, call.id));
+    }
+  }
+
+  void receive(Frame.ToLane frame) {
+    switch (frame) {
+      case Frame.Answered answered -> answered(answered);
+      case Frame.Returned returned -> returned(returned);
+      case Frame.Departed(int _, int count) -> departed(count);
+      case Frame.FailOver _ -> client.failOver();
+      case Frame.Failed failed -> client.fail(failed.error());
+    }
+  }
+
+  private void answered(Frame.Answered frame) {
+    if (sent.remove(frame.id()) instanceof PendingCall call) {
+      window += WINDOW_GROWTH;
+      wake();
+      client.answered(call, frame);
+    }
+  }
+
+  private void returned(Frame.Returned frame) {
+    PendingCall call = sent.remove(frame.id());
+    if (call != null && frame.busy()) {
+      window = sent.size();
+      unsent.add(call);
+    } else if (call != null) {
+      client.returned(call);
+    }
+  }
+
+  private void departed(int count) {
+    client.departed(count - departed);
+    departed = count;
+  }
+
+  /** Called now and then: offers the owner a little more, in case no answer comes to do so. */
+  void widen() {
+    window += 1 + window * WINDOW_GROWTH;
+    wake();
+  }
+
+  /** Moves the calls whose shards have another owner now. Says whether any are still here. */
+  boolean recallStrays() {
+    List<PendingCall> held = List.copyOf(unsent);
+    unsent.clear();
+    held.forEach(client::route);
+    boolean strays = false;
+    for (PendingCall call : sent.values()) {
+      if (!client.belongs(call, this)) {
+        wire.send(new Frame.Recall(id, call.id));
+        strays = true;
+      }
+    }
+    return strays;
+  }
+
+  /** Ends the lane, and returns its calls. */
+  List<PendingCall> drain() {
+    List<PendingCall> calls = new ArrayList<>(sent.values());
+    calls.addAll(unsent);
+    sent.clear();
+    unsent.clear();
+    departed(0);
+    return calls;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Outbox;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.net.Link;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/** The lanes from this node to one owner. */
+final class OwnerLink implements Lane.Wire, Flusher.Flushable {
+  /** Counted in checks and not by the clock, so that a pause of this node condemns no owner. */
+  private static final int SILENT_CHECKS_ALLOWED = 10;
+
+  final Link link;
+  private final Loop loop;
+  private final Flusher flusher;
+  private final Outbox outbox;
+  private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
+  private final SequencedSet<Lane> ready = new LinkedHashSet<>();
+  private int lastLane;
+  private int silentChecks;
+  private boolean blocked;
+
+  OwnerLink(Link link, Loop loop, Flusher flusher) {
+    this.link = link;
+    this.loop = loop;
+    this.flusher = flusher;
+    outbox = new Outbox(link);
+  }
+
+  Lane open(StatementContext statement, CallSite site, Lane.Client client) {
+    Lane lane = new Lane(++lastLane, site, client, this);
+    lanes.put(lane.id, lane);
+    send(new Frame.Open(lane.id, statement, site));
+    return lane;
+  }
+
+  @Override
+  public void close(Lane lane) {
+    lanes.remove(lane.id);
+    ready.remove(lane);
+    send(new Frame.Close(lane.id));
+  }
+
+  List<Lane> lanes() {
+    return List.copyOf(lanes.values());
+  }
+
+  @Override
+  public void schedule(Lane lane, int held, int open) {
+    ready.add(lane);
+    flusher.schedule(this, held, open);
+  }
+
+  @Override
+  public void send(Frame.ToOwner frame) {
+    outbox.add(frame);
+    flusher.soon(this);
+  }
+
+  @Override
+  public void write(Frame.ToOwner frame) {
+    outbox.add(frame);
+  }
+
+  @Override
+  public void flush() {
+    while (!ready.isEmpty() && link.isWritable()) {
+      Lane lane = ready.removeFirst();
+      if (lane.write()) {
+        ready.add(lane);
+      }
+    }
+    outbox.flush();
+    if (!ready.isEmpty() && !blocked && !link.closed().isDone()) {
+      blocked = true;
+      link.whenWritable()
+          .thenRunAsync(
+              () -> {
+                blocked = false;
+                flush();
+              },
+              loop);
+    }
+  }
+
+  void receive(Frame.ToAsker frame) {
+    silentChecks = 0;
+    if (frame instanceof Frame.ToLane toLane && lanes.get(toLane.lane()) instanceof Lane lane) {
+      lane.receive(toLane);
+    }
+  }
+
+  /** Closes the link if the owner is silent, even though the keeper may still hear it. */
+  void check() {
+    if (lanes.isEmpty()) {
+      silentChecks = 0;
+    } else if (silentChecks++ >= SILENT_CHECKS_ALLOWED) {
+      link.close();
+    } else if (silentChecks > 1) {
+      send(new Frame.Ping());
+    }
+    lanes.values().forEach(Lane::widen);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Rpc;
+import java.util.List;
+
+/** A node's asking side. What it holds is bounded by the operators that ask. */
+public final class Router {
+  private final SiteCaller.Services services;
+  private final Spool spool;
+
+  public Router(
+      Rpc rpc, Membership membership, Accounts accounts, Loop loop, Flusher flusher, Spool spool) {
+    this.spool = spool;
+    Owners owners = new Owners(rpc, membership, loop, flusher);
+    services = new SiteCaller.Services(loop, new Inbox(loop), owners, accounts, new HotAnswers());
+  }
+
+  /** Any thread. */
+  public ModelCaller caller(StatementContext statement) {
+    return new TaskCaller(services, statement, spool);
+  }
+
+  public void receive(Link from, List<Frame> frames) {
+    services.owners().receive(from, frames);
+  }
+
+  public void dealsChanged() {
+    services.owners().dealsChanged();
+  }
+}

@@ -1,0 +1,294 @@
+package dev.lanternfish.calls.route;
+
+import com.google.common.collect.Iterables;
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.gateway.provider.Result;
+import io.airlift.slice.Slice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** One task's calls at one call site, spread over a lane to each owner. */
+final class SiteCaller implements PendingCall.Origin, Lane.Client {
+  /** How long an interactive statement waits for an owner. A job waits for ever. */
+  private static final long PATIENCE = SECONDS.toNanos(10);
+
+  /** How long calls go to the fallback before the first gateway is tried again. */
+  private static final long FAILOVER_LASTS = SECONDS.toNanos(5);
+
+  /** After so many free answers in a row, calls leave their texts behind. */
+  private static final int FREE_BEFORE_PEEKING = 1024;
+
+  /** What all of a node's callers use. */
+  record Services(
+      Loop loop, Inbox inbox, Owners owners, Accounts accounts, HotAnswers hotAnswers) {}
+
+  /** The task that it belongs to. */
+  interface Task {
+    @Nullable SqlException failure();
+
+    void fail(SqlException error);
+
+    void waited(int millis);
+  }
+
+  private final Services services;
+  private final StatementContext statement;
+  private final CallSite site;
+  private final Task task;
+  private final Texts texts;
+  private final Runnable retry = this::retryUnrouted;
+  private final AtomicLong asked = new AtomicLong();
+  private final AtomicLong paidAnswers = new AtomicLong();
+
+  /** The calls that have ended, or have a request behind them. */
+  private final AtomicLong underWay = new AtomicLong();
+
+  private volatile @Nullable KeyMaker latest;
+  private volatile @Nullable Tally tally;
+
+  // Only the loop touches the rest.
+  private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
+  private final Map<Lane.Wire, Lane> fallbackLanes = new LinkedHashMap<>();
+  private List<PendingCall> unrouted = new ArrayList<>();
+  private @Nullable CallSite fallback;
+  private long failedOverAt;
+  private @Nullable Account account;
+  private long freeInARow;
+  private long routedAt;
+  private long gatewaySeenAt;
+
+  SiteCaller(Services services, StatementContext statement, CallSite site, Task task, Texts texts) {
+    this.services = services;
+    this.statement = statement;
+    this.site = site;
+    this.task = task;
+    this.texts = texts;
+  }
+
+  /** Any thread. The options are nearly always those of the row before. */
+  KeyMaker keys(List<Object> options) {
+    KeyMaker keys = latest;
+    if (keys == null || !keys.options.equals(options)) {
+      keys = new KeyMaker(statement, site, List.copyOf(options));
+      latest = keys;
+    }
+    return keys;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Answer> ask(KeyMaker keys, Slice text, long sample) {
+    CallKey key = keys.key(text, sample);
+    if (services.hotAnswers().find(tally, key) instanceof Answer hot) {
+      return completedFuture(hot);
+    }
+    PendingCall call = new PendingCall(this, keys, key, texts.keep(text));
+    asked.incrementAndGet();
+    submit(call);
+    return call;
+  }
+
+  /** Any thread. */
+  long unsent() {
+    return Math.max(0, asked.get() - underWay.get());
+  }
+
+  /** Any thread. */
+  long paidAnswers() {
+    return paidAnswers.get();
+  }
+
+  @Override
+  public void submit(PendingCall call) {
+    services.inbox().add(call);
+  }
+
+  @Override
+  public void take(PendingCall call) {
+    if (!call.isDone()) {
+      route(call);
+      return;
+    }
+    settle(call);
+    if (call.place != null) {
+      call.place.withdraw(call);
+    }
+  }
+
+  @Override
+  public void route(PendingCall call) {
+    if (task.failure() instanceof SqlException failure) {
+      settle(call);
+      call.completeExceptionally(failure);
+      return;
+    }
+    if (fallback != null && services.loop().nanos() - failedOverAt > FAILOVER_LASTS) {
+      fallback = null;
+    }
+    CallSite target = fallback == null ? site : fallback;
+    OwnerLink link = ownerOf(call, target);
+    if (link == null) {
+      keepUnrouted(call);
+    } else {
+      lanesOf(target).computeIfAbsent(link, _ -> link.open(statement, target, this)).add(call);
+    }
+  }
+
+  @Override
+  public boolean belongs(PendingCall call, Lane lane) {
+    return ownerOf(call, lane.site) == lane.wire;
+  }
+
+  private @Nullable OwnerLink ownerOf(PendingCall call, CallSite target) {
+    return services.owners().linkFor(target.model().gateway(), call.key.shard());
+  }
+
+  private Map<Lane.Wire, Lane> lanesOf(CallSite target) {
+    return target == site ? lanes : fallbackLanes;
+  }
+
+  private void keepUnrouted(PendingCall call) {
+    if (unrouted.isEmpty()) {
+      routedAt = services.loop().nanos();
+      gatewaySeenAt = routedAt;
+    }
+    unrouted.add(call);
+    services.owners().retryLater(retry);
+  }
+
+  private void retryUnrouted() {
+    long since = routedAt;
+    long seenAt = gatewaySeenAt;
+    List<PendingCall> calls = unrouted;
+    unrouted = new ArrayList<>();
+    calls.stream().filter(call -> !call.isDone()).forEach(this::route);
+    if (unrouted.isEmpty()) {
+      return;
+    }
+    long now = services.loop().nanos();
+    Gateway gateway = (fallback == null ? site : fallback).model().gateway();
+    routedAt = since;
+    gatewaySeenAt = services.owners().seemsDropped(gateway) ? seenAt : now;
+    if (now - gatewaySeenAt >= PATIENCE) {
+      fail(SqlState.UNDEFINED_OBJECT, "gateway \"%s\" was dropped while in use", gateway);
+    } else if (now - routedAt >= PATIENCE && !statement.job()) {
+      fail(
+          SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION,
+          "gateway \"%s\" has been unavailable for 10 s: no worker is available to call it",
+          gateway);
+    }
+  }
+
+  private void fail(SqlState state, String message, Gateway gateway) {
+    task.fail(new SqlException(state, message.replace("%s", gateway.name())));
+  }
+
+  /** Whatever was sent on the lane is asked again elsewhere. */
+  @Override
+  public void lost(Lane lane) {
+    lanesOf(lane.site).remove(lane.wire, lane);
+    lane.drain().forEach(this::route);
+  }
+
+  @Override
+  public boolean isReplaying() {
+    return freeInARow >= FREE_BEFORE_PEEKING;
+  }
+
+  @Override
+  public void returned(PendingCall call) {
+    freeInARow = 0;
+    call.returned = true;
+    route(call);
+  }
+
+  @Override
+  public void departed(int more) {
+    underWay.addAndGet(more);
+  }
+
+  @Override
+  public void failOver() {
+    if (fallback == null) {
+      fallback = site.withModel(site.model().onFallback());
+    }
+    failedOverAt = services.loop().nanos();
+  }
+
+  @Override
+  public void answered(PendingCall call, Frame.Answered frame) {
+    settle(call);
+    boolean paid = frame.source() == Frame.Source.PAID;
+    freeInARow = paid ? 0 : freeInARow + 1;
+    if (paid) {
+      paidAnswers.incrementAndGet();
+      task.waited(frame.queueMillis());
+    }
+    switch (frame.result()) {
+      case Result.Failure(Answer.Reason reason, String message) ->
+          call.complete(new Answer.RowFailure(reason, message));
+      case Result.Value(byte[] value) -> {
+        Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
+        HotAnswers hot = services.hotAnswers();
+        if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
+          hot.keep(liveTally(), call.key, answer, frame.source());
+        }
+        call.complete(answer);
+      }
+    }
+  }
+
+  @Override
+  public void fail(SqlException error) {
+    task.fail(error);
+  }
+
+  /** The task has failed. */
+  void close() {
+    List<PendingCall> calls = unrouted;
+    unrouted = new ArrayList<>();
+    for (Lane lane : Iterables.concat(lanes.values(), fallbackLanes.values())) {
+      calls.addAll(lane.drain());
+      lane.wire.close(lane);
+    }
+    lanes.clear();
+    fallbackLanes.clear();
+    calls.forEach(this::route);
+  }
+
+  private void settle(PendingCall call) {
+    if (!call.settled) {
+      call.settled = true;
+      call.text.release();
+      underWay.incrementAndGet();
+    }
+  }
+
+  private Tally liveTally() {
+    Tally current = tally;
+    if (current == null || account == null || account.hasEnded()) {
+      account = services.accounts().of(statement);
+      current = account.tally(site);
+      tally = current;
+    }
+    return current;
+  }
+}

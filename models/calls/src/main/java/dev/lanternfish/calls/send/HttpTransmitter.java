@@ -1,0 +1,71 @@
+package dev.lanternfish.calls.send;
+
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.gateway.http.Credentials;
+import dev.lanternfish.gateway.http.Exchange;
+import dev.lanternfish.gateway.http.GatewayClient;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.http.Target;
+import dev.lanternfish.net.Transport;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/** Sends over HTTP, with this node's credentials. */
+public final class HttpTransmitter implements Transmitter {
+  private final Credentials credentials;
+  private final GatewayClient shared;
+  private final GatewayClient isolated;
+  private @Nullable Target target;
+  private GatewayClient.@Nullable Trouble noCredentials;
+
+  public HttpTransmitter(
+      Transport transport, Gateway gateway, Map<String, String> environment, Runnable onReady) {
+    credentials = new Credentials(gateway, environment);
+    shared = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
+    isolated = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
+  }
+
+  @Override
+  public boolean ready(int waiting, boolean alone) {
+    try {
+      target = credentials.target(System.nanoTime());
+      noCredentials = null;
+    } catch (SqlException e) {
+      noCredentials = new GatewayClient.Trouble(String.valueOf(e.getMessage()), true);
+      return false;
+    }
+    return alone ? isolated.ready(1) : shared.ready(waiting);
+  }
+
+  @Override
+  public Runnable send(Post post, boolean alone, Exchange.Listener listener) {
+    return (alone ? isolated : shared).send(requireNonNull(target), post, listener)::abort;
+  }
+
+  @Override
+  public void write(BooleanSupplier allowed) {
+    shared.write(allowed);
+    isolated.write(allowed);
+  }
+
+  @Override
+  public void flush(BooleanSupplier allowed) {
+    shared.flush(allowed);
+    isolated.flush(allowed);
+  }
+
+  @Override
+  public GatewayClient.@Nullable Trouble trouble() {
+    return noCredentials != null ? noCredentials : shared.trouble();
+  }
+
+  @Override
+  public void close() {
+    shared.close();
+    isolated.close();
+  }
+}

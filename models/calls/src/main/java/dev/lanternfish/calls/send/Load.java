@@ -1,0 +1,63 @@
+package dev.lanternfish.calls.send;
+
+import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.calls.spending.Bill;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Quota;
+
+/**
+ * A request's size in tokens, before it is sent.
+ *
+ * @param nominalInput one for four bytes, as gateways estimate on arrival
+ * @param likelyInput corrected by what the gateway reported for earlier requests
+ * @param mostInput what no tokenizer's count exceeds
+ * @param cap the most that the reply may hold
+ */
+public record Load(long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
+  /** What to take from a token limit on sending. */
+  public long weight(Quota.TokenCounting rule) {
+    return counted(rule, likelyInput, cap);
+  }
+
+  /** What the gateway has counted against that limit. */
+  long counted(Quota.TokenCounting rule, long input, long output) {
+    long onArrival = Math.max(input, nominalInput);
+    return switch (rule) {
+      case PROMPT_PLUS_CAP -> onArrival + cap;
+      case LARGER -> Math.max(onArrival, cap);
+      case PROMPT -> onArrival;
+      case USAGE -> input + output;
+    };
+  }
+
+  /** The part of a second's quota that the request uses, of whichever limit it uses most. */
+  public double share(Quota quota) {
+    return Math.max(requestShare(quota), tokenShare(quota));
+  }
+
+  /** Whether requests of this size run out of tokens before they run out of requests. */
+  public boolean isBoundByTokens(Quota quota) {
+    return tokenShare(quota) > requestShare(quota);
+  }
+
+  private double tokenShare(Quota quota) {
+    long tokens = counted(quota.tokenCounting(), likelyInput, likelyOutput);
+    return quota.tokensPerMinute() == Quota.NONE ? 0 : 60.0 * tokens / quota.tokensPerMinute();
+  }
+
+  /** Never zero, so that turns pass on a gateway with no limit too. */
+  private static double requestShare(Quota quota) {
+    return Math.max(
+        quota.requestsPerSecond() == Quota.NONE ? 1e-9 : 1.0 / quota.requestsPerSecond(),
+        quota.requestsPerMinute() == Quota.NONE ? 0 : 60.0 / quota.requestsPerMinute());
+  }
+
+  Amount worstCase(Model model) {
+    return new Amount(1, mostInput + cap, model.cost(mostInput, cap));
+  }
+
+  /** For a request whose reply nobody read. Many gateways finish it, and bill it. */
+  Bill unread(Model model) {
+    return new Bill(likelyInput, likelyOutput, model.cost(likelyInput, likelyOutput));
+  }
+}

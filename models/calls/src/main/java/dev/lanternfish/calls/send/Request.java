@@ -1,0 +1,38 @@
+package dev.lanternfish.calls.send;
+
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.List;
+
+/** What a source would send now. It is only a proposal until {@link #sent}. */
+public interface Request {
+  Prompt prompt();
+
+  Load load();
+
+  Tally.Purpose purpose();
+
+  /** Whether it needs a connection that carries nothing else. */
+  boolean isIsolated();
+
+  /** May read the disk, so it is asked only once the request has its permit. */
+  List<byte[]> texts();
+
+  void sent(Handle handle, long now);
+
+  void ended(Outcome outcome, long now);
+
+  /** Its connection broke under several requests, so it says nothing about this one. */
+  void lost(String cause, long now);
+
+  /** An open request. */
+  interface Handle {
+    /** Hangs up. The request hears no ending. */
+    void abort();
+
+    /** Its payer is ending, and another statement still wants the answer. */
+    void passTo(Account heir, Tally site);
+  }
+}

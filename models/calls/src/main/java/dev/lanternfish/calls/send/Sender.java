@@ -1,0 +1,274 @@
+package dev.lanternfish.calls.send;
+
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Amount;
+import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Prompt;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Sends one gateway's requests. A source waits in the fair queue until it has a lease, budget, a
+ * connection and a permit all at once, and its request is then written: nothing queues after the
+ * permit.
+ */
+public final class Sender {
+  private static final long TICK = MILLISECONDS.toNanos(25);
+
+  /** Permits are taken in small bursts, which saves wake-ups and system calls. */
+  private static final long SHORTEST_SLEEP = MILLISECONDS.toNanos(10);
+
+  /** A write may follow its lease check this late, and still be within 2 s of a cancel. */
+  private static final long LATEST_WRITE = MILLISECONDS.toNanos(400);
+
+  private static final long RECENTLY = MILLISECONDS.toNanos(500);
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  private enum Step {
+    SENT,
+    SKIP_SOURCE,
+    WAIT
+  }
+
+  private final Loop loop;
+  private final Permits permits;
+  private final GatewayMeters meters;
+  private final Transmitter transmitter;
+  private final Reachability reachability;
+  private final Attempt.Observer observer = new Observer();
+  private final FairQueue<Source> queue = new FairQueue<>();
+  private final Set<Source> sources = new LinkedHashSet<>();
+  private final List<Account> unwritten = new ArrayList<>();
+  private long unwrittenSince;
+  private long lastSentAt;
+  private long slotFreedAt = LONG_AGO;
+  private long answeredAt = LONG_AGO;
+  private long latestAnsweredSentAt = LONG_AGO;
+  private boolean pumpScheduled;
+  private boolean ticking;
+
+  Sender(
+      Gateway gateway, Transmitter.Factory factory, Loop loop, Permits permits, GatewayMeters meters) {
+    this.loop = loop;
+    this.permits = permits;
+    this.meters = meters;
+    transmitter = factory.open(gateway, () -> pumpIn(0));
+    reachability = new Reachability(gateway, transmitter, permits);
+  }
+
+  public void add(Source source) {
+    sources.add(source);
+    tickLater();
+  }
+
+  public void remove(Source source) {
+    sources.remove(source);
+    reachability.forget(source);
+  }
+
+  /** The source may have something to send. */
+  public void offer(Source source) {
+    StatementContext statement = source.account().statement();
+    queue.offer(source, statement.job(), statement.user(), statement.id());
+    pumpIn(0);
+  }
+
+  /** Why nothing can be sent. */
+  public Health.@Nullable Trouble trouble() {
+    return reachability.trouble();
+  }
+
+  /** Whether a request of any source that was sent after that time has been answered. */
+  public boolean hasWorkedSince(long time) {
+    return latestAnsweredSentAt > time;
+  }
+
+  /** The gateway refuses all that the source sends, and has taken nothing else meanwhile. */
+  public void standDown(Source source) {
+    reachability.refused(source, loop.nanos());
+  }
+
+  /** Whether max_in_flight is what requests wait for. */
+  public boolean isShortOfSlots() {
+    return lastSentAt - slotFreedAt < RECENTLY;
+  }
+
+  boolean isIdle() {
+    return sources.isEmpty();
+  }
+
+  void check() {
+    reachability.check(loop.nanos());
+  }
+
+  void close() {
+    reachability.close();
+    transmitter.close();
+  }
+
+  private void tickLater() {
+    if (!ticking && !sources.isEmpty()) {
+      ticking = true;
+      loop.schedule(this::tick, TICK);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    tickLater();
+    long now = loop.nanos();
+    sources.forEach(source -> source.tick(now));
+  }
+
+  private void pumpIn(long nanos) {
+    if (!pumpScheduled) {
+      pumpScheduled = true;
+      loop.schedule(
+          () -> {
+            pumpScheduled = false;
+            pump();
+          },
+          nanos);
+    }
+  }
+
+  private void slotFreed() {
+    slotFreedAt = loop.nanos();
+    pump();
+  }
+
+  private void pump() {
+    int unflushed = 0;
+    while (queue.peek() instanceof Source source) {
+      Step step = serve(source);
+      if (step == Step.WAIT) {
+        break;
+      }
+      if (step == Step.SKIP_SOURCE) {
+        queue.drop(source);
+      } else if (++unflushed >= permits.mostPerWrite()) {
+        unflushed = 0;
+        transmitter.write(this::mayStillWrite);
+        unwritten.clear();
+      }
+    }
+    transmitter.flush(this::mayStillWrite);
+    unwritten.clear();
+  }
+
+  /** False if this process froze after it checked the leases, and one has run out meanwhile. */
+  private boolean mayStillWrite() {
+    return loop.nanos() - unwrittenSince < LATEST_WRITE
+        || unwritten.stream().allMatch(Account::maySend);
+  }
+
+  private Step serve(Source source) {
+    Account account = source.account();
+    long now = loop.nanos();
+    Request request = account.maySend() ? source.next(now, permits.heaviestRequest()) : null;
+    if (request == null) {
+      return Step.SKIP_SOURCE;
+    }
+    Model model = request.prompt().model();
+    if (account.isCostLimited() && model.inputPrice() == 0 && model.outputPrice() == 0) {
+      source.fail(unpriced(model));
+      return Step.SKIP_SOURCE;
+    }
+    Amount worstCase = request.load().worstCase(model);
+    if (!account.covers(worstCase)) {
+      if (request.purpose() != Tally.Purpose.HEDGE) {
+        account.need(worstCase);
+      }
+      return Step.SKIP_SOURCE;
+    }
+    if (!transmitter.ready(1 + source.waiting(), request.isIsolated())) {
+      return request.isIsolated() ? Step.SKIP_SOURCE : Step.WAIT;
+    }
+    Quota quota = model.gateway().quota();
+    long tokens = request.load().weight(quota.tokenCounting());
+    Permits.Permit permit = permits.tryAcquire(tokens);
+    if (permit == null) {
+      pumpIn(Math.max(SHORTEST_SLEEP, permits.nanosUntilRetry(tokens)));
+      permits.onFreeSlot(() -> loop.execute(this::slotFreed));
+      return Step.WAIT;
+    }
+    Prompt.Encoded encoded = encode(source, request);
+    if (encoded == null || !permit.isValid() || !account.maySend()) {
+      permit.finished();
+      return Step.SKIP_SOURCE;
+    }
+    unwrittenSince = unwritten.isEmpty() ? now : unwrittenSince;
+    unwritten.add(account);
+    lastSentAt = now;
+    queue.served(source, request.load().share(quota));
+    meters.sent(request.purpose());
+    new Attempt(request, permit, worstCase, encoded.decoder(), observer, now)
+        .send(account, source.tally(), transmitter, encoded.post());
+    return Step.SENT;
+  }
+
+  private static SqlException unpriced(Model model) {
+    return new SqlException(
+        SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+        "a cost limit applies, but model \"%s\" has no input_price or output_price to count it by"
+            .formatted(model.name()));
+  }
+
+  private static Prompt.@Nullable Encoded encode(Source source, Request request) {
+    try {
+      return request.prompt().encode(request.texts(), request.load().cap());
+    } catch (SqlException diskFailed) {
+      source.fail(diskFailed);
+      return null;
+    }
+  }
+
+  private final class Observer implements Attempt.Observer {
+    @Override
+    public long nanos() {
+      return loop.nanos();
+    }
+
+    /** A 503 among answers is a limiter's. In an outage, slowing down would only delay recovery. */
+    @Override
+    public boolean replied(Outcome outcome, long sentAt, long now) {
+      if (outcome instanceof Outcome.Answered) {
+        answeredAt = now;
+        if (sentAt > latestAnsweredSentAt) {
+          latestAnsweredSentAt = sentAt;
+          reachability.answered(sentAt);
+        }
+        meters.answered(now - sentAt, outcome.usage());
+        return false;
+      }
+      boolean limited =
+          outcome instanceof Outcome.Throttled
+              || (outcome instanceof Outcome.Transient failure
+                  && failure.overloaded()
+                  && now - answeredAt < RECENTLY);
+      if (limited) {
+        meters.throttled();
+      }
+      return limited;
+    }
+
+    @Override
+    public void ended() {
+      meters.ended();
+    }
+  }
+}

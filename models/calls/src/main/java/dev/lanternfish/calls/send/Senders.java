@@ -1,0 +1,76 @@
+package dev.lanternfish.calls.send;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * A sender for each gateway in use. An altered gateway gets a new one, which shares its permits
+ * with the old one while statements still use that.
+ */
+public final class Senders {
+  private static final long CHECK_EVERY = MILLISECONDS.toNanos(500);
+  private static final int IDLE_CHECKS_BEFORE_CLOSING = 120;
+  private static final Quota ANY_QUOTA = new Quota(0, 0, 0, 0);
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Transmitter.Factory transmitters;
+  private final AtomicLong inFlight = new AtomicLong();
+  private final Map<Gateway, Sender> senders = new LinkedHashMap<>();
+  private final Multiset<Sender> idleChecks = HashMultiset.create();
+
+  public Senders(Loop loop, Cluster cluster, Transmitter.Factory transmitters) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.transmitters = transmitters;
+    loop.repeat(this::check, CHECK_EVERY);
+  }
+
+  /** Any thread. */
+  public long inFlight() {
+    return inFlight.get();
+  }
+
+  public Sender of(Gateway gateway) {
+    Gateway endpoint = gateway.withQuota(ANY_QUOTA);
+    closeIf(
+        (other, sender) ->
+            other.name().equals(gateway.name()) && !other.equals(endpoint) && sender.isIdle());
+    return senders.computeIfAbsent(endpoint, this::open);
+  }
+
+  private Sender open(Gateway gateway) {
+    var meters = new GatewayMeters(gateway.name(), inFlight);
+    return new Sender(gateway, transmitters, loop, cluster.permits(gateway.name()), meters);
+  }
+
+  private void check() {
+    for (Sender sender : senders.values()) {
+      idleChecks.setCount(sender, sender.isIdle() ? idleChecks.count(sender) + 1 : 0);
+      sender.check();
+    }
+    closeIf((_, sender) -> idleChecks.count(sender) > IDLE_CHECKS_BEFORE_CLOSING);
+  }
+
+  private void closeIf(BiPredicate<Gateway, Sender> condition) {
+    for (Gateway gateway : List.copyOf(senders.keySet())) {
+      Sender sender = requireNonNull(senders.get(gateway));
+      if (condition.test(gateway, sender)) {
+        senders.remove(gateway);
+        idleChecks.setCount(sender, 0);
+        sender.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.lanternfish.calls.send;
+
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.core.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** One call site's requests, as its gateway's sender sees them. */
+public interface Source {
+  Account account();
+
+  Tally tally();
+
+  /**
+   * What it would send now, if anything.
+   *
+   * @param heaviest the most tokens that can get a permit
+   */
+  @Nullable Request next(long now, long heaviest);
+
+  /** About how many requests it has ready. */
+  int waiting();
+
+  /** Runs forty times a second. */
+  void tick(long now);
+
+  /** Its statement cannot go on. */
+  void fail(SqlException error);
+}

@@ -1,0 +1,233 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallSite;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
+
+/**
+ * One statement on one node, for as long as the node holds its lease. A request first reserves the
+ * most that it can cost, within a ceiling from the ledger, so budgets hold without a round trip for
+ * each. Its {@link Bill} then replaces the reservation.
+ */
+public final class Account {
+  private static final int MOST_REQUESTS_AHEAD = 1024;
+
+  /** The owner's side of the statement. */
+  public interface Spender {
+    /** How many requests wait to be sent. */
+    long backlog();
+
+    /** It may have a lease, budget or hedges that it lacked. */
+    void resume();
+
+    void fail(SqlException error);
+
+    void end();
+  }
+
+  private final long id;
+  private final StatementContext statement;
+  private final StatementLeases.Lease lease;
+  private final Runnable reportSoon;
+  private final Map<CallSite, Tally> tallies = new LinkedHashMap<>();
+  private @Nullable Spender spender;
+  private Reports.@Nullable Report acknowledged;
+
+  /** Null once the ledger has said that nothing limits the statement. */
+  private @Nullable Amount ceiling = Amount.ZERO;
+
+  private long reservedTokens;
+  private double reservedCost;
+  private int open;
+  private Amount latestRequest = Amount.ZERO;
+  private @Nullable Amount stuckOn;
+  private boolean underLimit = true;
+  private boolean costLimited;
+  private boolean failed;
+  private boolean ended;
+
+  Account(long id, StatementContext statement, StatementLeases.Lease lease, Runnable reportSoon) {
+    this.id = id;
+    this.statement = statement;
+    this.lease = lease;
+    this.reportSoon = reportSoon;
+  }
+
+  public StatementContext statement() {
+    return statement;
+  }
+
+  public Tally tally(CallSite site) {
+    return tallies.computeIfAbsent(site, Tally::new);
+  }
+
+  /** Asks for the first grant at once, so that it comes with the lease. */
+  public void attach(Spender spender) {
+    this.spender = spender;
+    reportSoon();
+  }
+
+  public boolean maySend() {
+    return !ended && !failed && lease.isValid();
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** Whether a LIMIT bounds the statement's calls. */
+  public boolean isUnderLimit() {
+    return underLimit;
+  }
+
+  /** Whether max_model_cost or a daily_model_cost binds the statement. */
+  public boolean isCostLimited() {
+    return costLimited;
+  }
+
+  /** Reports without waiting for the next round, since something waits for the answer. */
+  public void reportSoon() {
+    reportSoon.run();
+  }
+
+  public boolean covers(Amount request) {
+    latestRequest = request;
+    return ceiling == null || committed().plus(request).fits(ceiling);
+  }
+
+  /** Notes a request that is not covered, and that the statement cannot do without. */
+  public void need(Amount request) {
+    if (stuckOn == null) {
+      reportSoon();
+    }
+    stuckOn = request;
+  }
+
+  /** Counts a request that is being sent. */
+  public void send(Tally site, Tally.Purpose purpose, Amount worstCase) {
+    reserve(worstCase);
+    site.sent(purpose);
+    stuckOn = null;
+  }
+
+  /** Each reservation must be settled once. */
+  public void reserve(Amount worstCase) {
+    checkState(!ended && covers(worstCase), "a request is outside its statement's budget");
+    open++;
+    reservedTokens += worstCase.tokens();
+    reservedCost += worstCase.cost();
+  }
+
+  public void settle(Tally site, Amount worstCase, Bill bill) {
+    checkState(open > 0, "a request was billed twice");
+    site.add(bill);
+    reservedTokens -= worstCase.tokens();
+    reservedCost = --open == 0 ? 0 : reservedCost - worstCase.cost();
+    if (stuckOn != null) {
+      reportSoon();
+    }
+  }
+
+  long id() {
+    return id;
+  }
+
+  Reports.Report report() {
+    List<Reports.Site> sites = new ArrayList<>();
+    long waiting = spender == null ? 0 : spender.backlog();
+    for (Tally tally : tallies.values()) {
+      sites.add(tally.report());
+      waiting += tally.hedgesDue();
+    }
+    return new Reports.Report(statement.id(), id, sites, claim(ended ? 0 : waiting));
+  }
+
+  /**
+   * Gives back at once what so many waiting requests will not need, and asks for what they will.
+   */
+  private Reports.Claim claim(long waiting) {
+    Amount committed = committed();
+    if (waiting == 0) {
+      stuckOn = null;
+    }
+    Amount wanted = committed.plus(latestRequest.times(Math.min(waiting, MOST_REQUESTS_AHEAD)));
+    Amount needed = stuckOn == null ? null : committed.plus(stuckOn);
+    if (ceiling != null) {
+      // A stuck node keeps no crumbs, or several could each hold too little and wait for ever.
+      ceiling = needed == null ? ceiling.min(wanted).max(committed) : committed;
+    }
+    return new Reports.Claim(
+        spent(),
+        committed,
+        ceiling == null ? committed : ceiling,
+        needed == null ? wanted : wanted.max(needed),
+        needed);
+  }
+
+  /** An account that waits for something keeps reporting, since the ledger judges by time too. */
+  boolean isNews(Reports.Report report) {
+    return open > 0 || (spender != null && isWaiting(report)) || !report.equals(acknowledged);
+  }
+
+  private boolean isWaiting(Reports.Report report) {
+    return stuckOn != null
+        || tallies.values().stream().anyMatch(Tally::isInDoubt)
+        || report.sites().stream().anyMatch(site -> site.health().isPending());
+  }
+
+  void granted(Reports.Report report, Reports.Grant grant) {
+    acknowledged = report;
+    ceiling = grant.ceiling();
+    underLimit = grant.underLimit();
+    costLimited = grant.costLimited();
+    if (grant.failure() instanceof Reports.Failure(SqlState state, String message)) {
+      failed = true;
+      if (spender != null) {
+        spender.fail(new SqlException(state, message));
+      }
+      return;
+    }
+    Iterator<Tally> inOrder = tallies.values().iterator();
+    for (int i = 0; i < report.sites().size(); i++) {
+      inOrder.next().granted(report.sites().get(i), grant.sites().get(i));
+    }
+    resume();
+  }
+
+  void resume() {
+    if (spender != null) {
+      spender.resume();
+    }
+  }
+
+  void end() {
+    ended = true;
+    lease.close();
+    if (spender != null) {
+      spender.end();
+      spender = null;
+    }
+    checkState(open == 0, "an ended statement has requests without a bill");
+  }
+
+  private Amount spent() {
+    Amount spent = Amount.ZERO;
+    for (Tally tally : tallies.values()) {
+      spent = spent.plus(tally.spent());
+    }
+    return spent;
+  }
+
+  private Amount committed() {
+    return spent().plus(new Amount(0, reservedTokens, reservedCost));
+  }
+}

@@ -1,0 +1,172 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.net.Rpc;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** A node's accounts, reported to each coordinator in one batch. Confined to the loop. */
+public final class Accounts {
+  private static final long REPORT_EVERY = MILLISECONDS.toNanos(200);
+
+  /** A lease can end just before the coordinator comes for the final figures. */
+  private static final long KEEP_RETIRED = SECONDS.toNanos(5);
+
+  /** A node that was frozen wakes to a lapsed lease and to replies that are paid for and unread. */
+  private static final long READ_BEFORE_LAPSE = MILLISECONDS.toNanos(300);
+
+  private final Rpc rpc;
+  private final Cluster cluster;
+  private final Loop loop;
+  private final Map<StatementContext, Account> live = new LinkedHashMap<>();
+  private final Set<Account> unsettled = new LinkedHashSet<>();
+  private final Set<String> awaited = new HashSet<>();
+  private final Set<String> urgent = new HashSet<>();
+  private long sequence;
+
+  public Accounts(Rpc rpc, Cluster cluster, Loop loop) {
+    this.rpc = rpc;
+    this.cluster = cluster;
+    this.loop = loop;
+    rpc.handle(
+        Reports.SETTLE,
+        (peer, statement) ->
+            CompletableFuture.supplyAsync(() -> settle(peer.name(), statement), loop));
+    loop.repeat(this::reportAll, REPORT_EVERY);
+  }
+
+  /** The statement's live account, which is opened if there is none. */
+  public Account of(StatementContext statement) {
+    return live.computeIfAbsent(statement, this::open);
+  }
+
+  private Account open(StatementContext statement) {
+    long id = loop.random().nextLong();
+    var listener =
+        new StatementLeases.Listener() {
+          @Override
+          public void onValid() {
+            loop.execute(() -> ifLive(statement, id, Account::resume));
+          }
+
+          @Override
+          public void onEnded(StatementLeases.End end) {
+            long delay = end == StatementLeases.End.LAPSED ? READ_BEFORE_LAPSE : 0;
+            loop.schedule(() -> ifLive(statement, id, Accounts.this::retire), delay);
+          }
+        };
+    StatementLeases.Lease lease = cluster.leases().hold(statement, listener);
+    Account account = new Account(id, statement, lease, () -> reportSoon(statement.coordinator()));
+    unsettled.add(account);
+    return account;
+  }
+
+  private void ifLive(StatementContext statement, long id, Consumer<Account> action) {
+    if (live.get(statement) instanceof Account account && account.id() == id) {
+      action.accept(account);
+    }
+  }
+
+  /** Gives up every lease, as the node stops. */
+  public void close() {
+    List.copyOf(live.values()).forEach(this::retire);
+  }
+
+  private void retire(Account account) {
+    if (live.remove(account.statement(), account)) {
+      account.end();
+      loop.schedule(() -> unsettled.remove(account), KEEP_RETIRED);
+    }
+  }
+
+  private Reports settle(String coordinator, String statement) {
+    List<Reports.Report> reports = new ArrayList<>();
+    for (Account account : accountsOf(coordinator)) {
+      if (account.statement().id().equals(statement)) {
+        retire(account);
+        unsettled.remove(account);
+        reports.add(account.report());
+      }
+    }
+    return new Reports(++sequence, reports);
+  }
+
+  private void reportSoon(String coordinator) {
+    if (urgent.add(coordinator)) {
+      loop.execute(() -> report(coordinator));
+    }
+  }
+
+  private void reportAll() {
+    unsettled.stream()
+        .map(account -> account.statement().coordinator())
+        .distinct()
+        .toList()
+        .forEach(this::report);
+  }
+
+  /** One batch is open at a time, so a grant always answers the latest claim. */
+  private void report(String coordinator) {
+    if (awaited.contains(coordinator)) {
+      return;
+    }
+    urgent.remove(coordinator);
+    Optional<Member> member = cluster.membership().member(coordinator);
+    if (member.isEmpty()) {
+      return;
+    }
+    Map<Account, Reports.Report> sent = new LinkedHashMap<>();
+    for (Account account : accountsOf(coordinator)) {
+      Reports.Report report = account.report();
+      if (account.isNews(report)) {
+        sent.put(account, report);
+      }
+    }
+    if (sent.isEmpty()) {
+      return;
+    }
+    awaited.add(coordinator);
+    var batch = new Reports(++sequence, List.copyOf(sent.values()));
+    rpc.call(member.get().peer(), Reports.REPORT, batch)
+        .whenComplete((grants, _) -> loop.execute(() -> answered(coordinator, sent, grants)));
+  }
+
+  private void answered(
+      String coordinator, Map<Account, Reports.Report> sent, Reports.@Nullable Grants grants) {
+    awaited.remove(coordinator);
+    if (grants != null) {
+      sent.forEach(
+          (account, report) -> {
+            if (grants.byAccount().get(account.id()) instanceof Reports.Grant grant) {
+              account.granted(report, grant);
+            } else if (account.hasEnded()) {
+              unsettled.remove(account);
+            }
+          });
+    }
+    if (urgent.contains(coordinator)) {
+      report(coordinator);
+    }
+  }
+
+  private List<Account> accountsOf(String coordinator) {
+    return unsettled.stream()
+        .filter(account -> account.statement().coordinator().equals(coordinator))
+        .toList();
+  }
+}

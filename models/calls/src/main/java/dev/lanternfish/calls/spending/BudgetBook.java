@@ -1,0 +1,114 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.ModelSettings;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Shares one statement's budget, and its hold on the daily limits, among its accounts. Their
+ * ceilings never add up to more than either.
+ */
+final class BudgetBook {
+  /** What a node has held for this long without a word is taken as spent. */
+  private static final long SILENCE = SECONDS.toNanos(5);
+
+  /** How long open requests get to finish, since their answers are paid for and can be kept. */
+  private static final long GRACE = SECONDS.toNanos(2);
+
+  private record Share(Reports.Claim claim, Amount ceiling, long heardAt) {}
+
+  private final StatementContext statement;
+  private final DailySpending daily;
+  private final boolean unlimited;
+  private final Amount budget;
+  private final Map<Long, Share> shares = new LinkedHashMap<>();
+  private @Nullable String refusal;
+  private long refusedAt;
+  private boolean underDailyLimit;
+
+  BudgetBook(StatementContext statement, DailySpending daily) {
+    this.statement = statement;
+    this.daily = daily;
+    ModelSettings.Budget given = statement.models().budget();
+    unlimited = given.equals(ModelSettings.Budget.UNLIMITED);
+    budget = new Amount(given.calls(), given.tokens(), given.cost());
+  }
+
+  /** The account's new ceiling, or null if nothing limits the statement. */
+  @Nullable Amount grant(long account, Reports.Claim claim, long now) {
+    shares.remove(account);
+    Amount others = sum(Share::ceiling);
+    Amount needed = requireNonNullElse(claim.needed(), claim.held());
+    Amount room = budget.minus(others);
+    Amount ceiling = needed.fits(room) ? claim.wanted().min(room).max(claim.held()) : claim.held();
+
+    // The daily limits count unspent money, and know nothing of accounts.
+    double base = others.cost() - sum(share -> share.claim().spent()).cost() - claim.spent().cost();
+    var request =
+        new DailySpending.Request(
+            base + claim.held().cost(),
+            base + Math.min(needed.cost(), ceiling.cost()),
+            base + ceiling.cost());
+    DailySpending.Hold hold = daily.hold(statement, request);
+    if (hold != null && hold.granted() < request.wanted()) {
+      double cost = Math.max(claim.held().cost(), hold.granted() - base);
+      ceiling = new Amount(ceiling.calls(), ceiling.tokens(), cost);
+    }
+    shares.put(account, new Share(claim, ceiling, now));
+
+    if (claim.needed() != null && !needed.fits(ceiling) && refusal == null) {
+      refusal = overrun(needed.minus(claim.committed()), hold, now);
+      refusedAt = now;
+    }
+    underDailyLimit = hold != null;
+    return unlimited && hold == null ? null : ceiling;
+  }
+
+  boolean limitsCost() {
+    return underDailyLimit || budget.cost() < Double.MAX_VALUE;
+  }
+
+  /** Null until the statement is sure to need more than it has, and its open requests are in. */
+  @Nullable String refusal(long now) {
+    boolean over =
+        refusal != null
+            && (now - refusedAt > GRACE
+                || shares.values().stream()
+                    .allMatch(share -> share.claim().committed().fits(share.claim().spent())));
+    return over ? refusal : null;
+  }
+
+  private @Nullable String overrun(Amount next, DailySpending.@Nullable Hold hold, long now) {
+    Amount lost =
+        sum(
+            share ->
+                now - share.heardAt() > SILENCE
+                    ? share.ceiling().minus(share.claim().spent())
+                    : Amount.ZERO);
+    if (hold != null && next.cost() + lost.cost() > hold.left()) {
+      return "the statement would pass the daily_model_cost of \"%s\"".formatted(hold.role());
+    }
+    Amount total = sum(share -> share.claim().spent()).plus(lost).plus(next);
+    if (total.calls() > budget.calls()) {
+      return "the statement would pass max_model_calls = " + budget.calls();
+    }
+    if (total.tokens() > budget.tokens()) {
+      return "the statement would pass max_model_tokens = " + budget.tokens();
+    }
+    if (total.cost() > budget.cost()) {
+      return "the statement would pass max_model_cost = "
+          + BigDecimal.valueOf(budget.cost()).stripTrailingZeros().toPlainString();
+    }
+    return null;
+  }
+
+  private Amount sum(Function<Share, Amount> part) {
+    return shares.values().stream().map(part).reduce(Amount.ZERO, Amount::plus);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import org.jspecify.annotations.Nullable;
+
+/** The totals and limits that span statements. No method may block. */
+public interface DailySpending {
+  DailySpending UNTRACKED =
+      new DailySpending() {
+        @Override
+        public void add(StatementContext statement, String model, CallStats more) {}
+
+        @Override
+        public @Nullable Hold hold(StatementContext statement, Request request) {
+          return null;
+        }
+
+        @Override
+        public void release(StatementContext statement) {}
+      };
+
+  /**
+   * Money that a statement has not spent yet, over all its nodes.
+   *
+   * @param held what it has been promised, and may spend whatever the answer is
+   * @param needed less than this is of no use to it
+   */
+  record Request(double held, double needed, double wanted) {}
+
+  /**
+   * @param granted what it now holds
+   * @param left what nobody has spent of the tightest limit
+   * @param role whose limit that is
+   */
+  record Hold(double granted, double left, String role) {}
+
+  /** Counts what the statement has used since the last time. */
+  void add(StatementContext statement, String model, CallStats more);
+
+  /** Sets money aside in place of the statement's last hold. Null if no limit binds its user. */
+  @Nullable Hold hold(StatementContext statement, Request request);
+
+  /** The statement will spend no more. */
+  void release(StatementContext statement);
+}

@@ -1,0 +1,64 @@
+package dev.lanternfish.calls.spending;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one call site is doing at one owner.
+ *
+ * @param answers replies so far that gave a value
+ * @param replies those so far in which the model took the question, with or without a value
+ * @param failedRows how many so far; each waits until the ledger has heard of it
+ * @param failedInARow the failed rows that were asked after the last one that got a value
+ * @param busy whether it has requests queued or open, and no trouble
+ */
+public record Health(
+    long answers,
+    long replies,
+    long failedRows,
+    long failedInARow,
+    Check check,
+    boolean busy,
+    @Nullable Trouble trouble) {
+  public static final Health IDLE = new Health(0, 0, 0, 0, Check.NONE, false, null);
+
+  /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
+  boolean isPending() {
+    return busy || trouble != null || failedInARow > 0;
+  }
+
+  /** Only its counts still matter. */
+  public Health retired() {
+    return new Health(answers, replies, failedRows, 0, Check.NONE, false, null);
+  }
+
+  /** The test of a question whose rows all fail. One that passes counts as an answer. */
+  public enum Check {
+    NONE,
+    RUNNING,
+    FAILED
+  }
+
+  /**
+   * Why rows wait.
+   *
+   * @param cause a whole sentence for a refusal
+   * @param refusedProbes how many in a row
+   */
+  public record Trouble(Kind kind, String gateway, String cause, long refusedProbes) {
+    public String describe() {
+      return refusedProbes > 0 ? cause : "gateway \"%s\" is unavailable: %s".formatted(gateway, cause);
+    }
+  }
+
+  /** In order of weight. */
+  public enum Kind {
+    /** Everything is turned away for its rate. */
+    THROTTLED,
+    /** It may pass by itself. */
+    OUTAGE,
+    /** The gateway refuses whatever this worker sends, so another worker may do better. */
+    WORKER_REFUSED,
+    /** The gateway refuses this question, and takes others from the same worker. */
+    QUESTION_REFUSED
+  }
+}

@@ -1,0 +1,138 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** One statement's accounts on all nodes, as its coordinator last heard of them. */
+final class Ledger {
+  /** An owner that waits for anything reports five times a second, so a silent one is gone or idle. */
+  private static final long SILENCE = SECONDS.toNanos(3);
+
+  /** One of an account's call sites. */
+  private record Holder(long account, int position) {}
+
+  private final class SiteBook {
+    final Map<Holder, Reports.Site> shares = new LinkedHashMap<>();
+    final HedgeBook hedges = new HedgeBook(maxHedgesPerSite);
+    final SiteJudge judge = new SiteJudge(statement.job());
+  }
+
+  private record Heard(long sequence, long at) {}
+
+  private final StatementContext statement;
+  private final DailySpending daily;
+  private final BudgetBook budget;
+  private final long maxHedgesPerSite;
+  private final Map<String, Double> rememberedMedians;
+  private final Map<Long, Heard> heard = new HashMap<>();
+  private final Map<Integer, SiteBook> sites = new TreeMap<>();
+  private Reports.@Nullable Failure failure;
+
+  /** {@code rememberedMedians} outlives the ledger: one row alone has no median of its own. */
+  Ledger(StatementContext statement, long maxHedgesPerSite, DailySpending daily, Map<String, Double> rememberedMedians) {
+    this.daily = daily;
+    this.statement = statement;
+    this.maxHedgesPerSite = maxHedgesPerSite;
+    this.rememberedMedians = rememberedMedians;
+    budget = new BudgetBook(statement, daily);
+  }
+
+  /** False for a report that a newer one has overtaken. */
+  boolean record(long sequence, Reports.Report report, long now) {
+    if (heard.get(report.account()) instanceof Heard last && last.sequence() > sequence) {
+      return false;
+    }
+    heard.put(report.account(), new Heard(sequence, now));
+    for (int position = 0; position < report.sites().size(); position++) {
+      Reports.Site site = report.sites().get(position);
+      Reports.Site before = book(site).shares.put(new Holder(report.account(), position), site);
+      CallStats more = before == null ? site.stats() : site.stats().minus(before.stats());
+      if (!more.equals(CallStats.ZERO)) {
+        daily.add(statement, site.model(), more);
+      }
+    }
+    return true;
+  }
+
+  /** Answers a report that was just recorded. */
+  Reports.Grant grant(
+      String worker, Reports.Report report, int workers, long now) {
+    List<Reports.SiteGrant> granted = new ArrayList<>();
+    for (Reports.Site site : report.sites()) {
+      SiteBook book = book(site);
+      judge(book, worker, site, workers, now);
+      Reports.Hedges hedges =
+          statement.models().hedging()
+              ? book.hedges.grant(
+                  new Holder(report.account(), granted.size()),
+                  site.races().wanted(),
+                  book.shares.values(),
+                  remembered(site.kind()))
+              : Reports.Hedges.NONE;
+      granted.add(new Reports.SiteGrant(hedges, book.judge.isInDoubt()));
+    }
+    Amount ceiling = budget.grant(report.account(), report.claim(), now);
+    if (failure == null && budget.refusal(now) instanceof String refusal) {
+      failure = new Reports.Failure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, refusal);
+    }
+    return new Reports.Grant(ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.limitsCost(), failure);
+  }
+
+  private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {
+    List<Health> all = new ArrayList<>();
+    List<Health> live = new ArrayList<>();
+    book.shares.forEach(
+        (holder, share) -> {
+          Health health = share.health();
+          all.add(health);
+          if (!health.isPending() || now - requireNonNull(heard.get(holder.account())).at() < SILENCE) {
+            live.add(health);
+          }
+        });
+    String verdict = book.judge.judge(worker, site.health(), all, live, workers, now);
+    if (failure == null && verdict != null) {
+      failure = new Reports.Failure(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, verdict);
+    }
+  }
+
+  Map<Integer, CallStats> bySite() {
+    Map<Integer, CallStats> stats = new TreeMap<>();
+    sites.forEach(
+        (id, book) -> book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
+    return stats;
+  }
+
+  Optional<String> waitingFor() {
+    return sites.values().stream().flatMap(book -> book.judge.waitingFor().stream()).findFirst();
+  }
+
+  void close() {
+    daily.release(statement);
+    for (SiteBook book : sites.values()) {
+      String kind = book.shares.values().iterator().next().kind();
+      HedgeBook.medianMillis(book.shares.values(), remembered(kind))
+          .ifPresent(median -> rememberedMedians.put(kind, median));
+    }
+  }
+
+  private SiteBook book(Reports.Site site) {
+    return sites.computeIfAbsent(site.id(), _ -> new SiteBook());
+  }
+
+  private OptionalDouble remembered(String kind) {
+    Double median = rememberedMedians.get(kind);
+    return median == null ? OptionalDouble.empty() : OptionalDouble.of(median);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.lanternfish.calls.spending;
+
+import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.net.Rpc;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/** The ledgers of the statements that a coordinator runs. One lock guards them all. */
+public final class Ledgers {
+  private static final int REMEMBERED_KINDS = 10_000;
+
+  private final Rpc rpc;
+  private final Membership membership;
+  private final LongSupplier clock;
+  private final Map<String, Ledger> open = new HashMap<>();
+  private final Map<String, Double> rememberedMedians =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Double>build().asMap();
+  private DailySpending daily = DailySpending.UNTRACKED;
+
+  public Ledgers(Rpc rpc, Membership membership, LongSupplier clock) {
+    this.rpc = rpc;
+    this.membership = membership;
+    this.clock = clock;
+    rpc.handle(Reports.REPORT, (peer, reports) -> completedFuture(grant(peer.name(), reports)));
+  }
+
+  public synchronized void reportTo(DailySpending daily) {
+    this.daily = daily;
+  }
+
+  public synchronized Open open(StatementContext statement, long maxHedgesPerSite) {
+    Ledger ledger = new Ledger(statement, maxHedgesPerSite, daily, rememberedMedians);
+    open.put(statement.id(), ledger);
+    return new Open(statement.id(), ledger);
+  }
+
+  private synchronized Reports.Grants grant(String worker, Reports batch) {
+    long now = clock.getAsLong();
+    int workers = membership.activeWorkers().size();
+    Map<Long, Reports.Grant> grants = new HashMap<>();
+    for (Reports.Report report : batch.reports()) {
+      if (open.get(report.statement()) instanceof Ledger ledger
+          && ledger.record(batch.sequence(), report, now)) {
+        grants.put(report.account(), ledger.grant(worker, report, workers, now));
+      }
+    }
+    return new Reports.Grants(grants);
+  }
+
+  /** One statement's ledger. Any thread may use it. */
+  public final class Open {
+    private final String id;
+    private final Ledger ledger;
+    private final Supplier<CompletableFuture<Void>> settled = Suppliers.memoize(this::collect);
+
+    private Open(String id, Ledger ledger) {
+      this.id = id;
+      this.ledger = ledger;
+    }
+
+    public Map<Integer, CallStats> bySite() {
+      synchronized (Ledgers.this) {
+        return ledger.bySite();
+      }
+    }
+
+    public Optional<String> waitingFor() {
+      synchronized (Ledgers.this) {
+        return ledger.waitingFor();
+      }
+    }
+
+    /** Ends every account. A node that does not answer keeps the figures of its last report. */
+    public CompletableFuture<Void> settle() {
+      return settled.get();
+    }
+
+    private CompletableFuture<Void> collect() {
+      return CompletableFuture.allOf(
+              membership.members().stream()
+                  .map(member -> rpc.call(member.peer(), Reports.SETTLE, id))
+                  .map(reply -> reply.thenAccept(this::record))
+                  .toArray(CompletableFuture[]::new))
+          .exceptionally(_ -> null)
+          .thenRun(this::close);
+    }
+
+    private void record(Reports batch) {
+      synchronized (Ledgers.this) {
+        batch.reports().forEach(each -> ledger.record(batch.sequence(), each, clock.getAsLong()));
+      }
+    }
+
+    private void close() {
+      synchronized (Ledgers.this) {
+        open.remove(id, ledger);
+        ledger.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.net.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's accounts as it sends them to a coordinator. All figures are totals, so a report that is
+ * lost or repeated does no harm.
+ *
+ * @param sequence rises with each batch that the node sends
+ */
+record Reports(long sequence, List<Report> reports) {
+  /** From a node to a coordinator, which answers by account. */
+  static final Method<Reports, Grants> REPORT =
+      new Method<>("calls.report-2", Reports.class, Grants.class, Duration.ofSeconds(2));
+
+  /** From a coordinator to a node: end this statement's accounts and report them. */
+  static final Method<String, Reports> SETTLE =
+      new Method<>("calls.settle-2", String.class, Reports.class, Duration.ofSeconds(1));
+
+  /**
+   * @param sites in an order that only grows; a site that has used its fallback comes twice
+   */
+  record Report(String statement, long account, List<Site> sites, Claim claim) {}
+
+  record Site(
+      int id,
+      String model,
+      String function,
+      CallStats stats,
+      Latency latency,
+      Races races,
+      Health health) {
+    /** Under which latencies are remembered. */
+    String kind() {
+      return model + "/" + function;
+    }
+  }
+
+  /**
+   * @param logMillis the sum of the logarithms of {@code timed} latencies
+   * @param usualMillis what the node remembers from other statements, or 0
+   */
+  record Latency(long timed, double logMillis, long usualMillis) {}
+
+  /** Counts of hedges. */
+  record Races(long wanted, long won, long lost) {}
+
+  /**
+   * An account's part of the budget.
+   *
+   * @param committed what is spent, and the most that open requests can add
+   * @param held what the node may still commit up to, whatever the answer is
+   * @param wanted the ceiling that it would like
+   * @param needed the ceiling without which it cannot send its next request, if it is stuck
+   */
+  record Claim(
+      Amount spent, Amount committed, Amount held, Amount wanted, @Nullable Amount needed) {}
+
+  record Grants(Map<Long, Grant> byAccount) {}
+
+  /**
+   * @param ceiling null if nothing limits the statement
+   * @param sites in the report's order
+   * @param underLimit whether the statement has a LIMIT, whose calls are counted
+   */
+  record Grant(
+      @Nullable Amount ceiling,
+      List<SiteGrant> sites,
+      boolean underLimit,
+      boolean costLimited,
+      @Nullable Failure failure) {}
+
+  /** Why the statement must fail. */
+  record Failure(SqlState state, String message) {}
+
+  record SiteGrant(Hedges hedges, boolean inDoubt) {
+    static final SiteGrant NONE = new SiteGrant(Hedges.NONE, false);
+  }
+
+  /**
+   * @param afterMillis the age at which to hedge a request; 0 for never
+   * @param allowed how many the account may send at the site in all
+   */
+  record Hedges(long afterMillis, long allowed) {
+    static final Hedges NONE = new Hedges(0, 0);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.lanternfish.calls.spending;
+
+import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import static com.google.common.base.Preconditions.checkState;
+
+/** One node's counts for one call site of a statement, and the ledger's latest word on it. */
+public final class Tally {
+  /** Why a request is sent. */
+  public enum Purpose {
+    FIRST,
+    RETRY,
+    HEDGE
+  }
+
+  private final CallSite site;
+  private final LongAdder sharedCalls = new LongAdder();
+  private final LongAdder cacheHits = new LongAdder();
+  private long calls;
+  private long retries;
+  private long hedges;
+  private long inputTokens;
+  private long outputTokens;
+  private double cost;
+  private long timed;
+  private double logMillis;
+  private long usualMillis;
+  private long hedgesDue;
+  private long hedgesWon;
+  private long hedgesLost;
+  private Supplier<Health> health = () -> Health.IDLE;
+  private Reports.SiteGrant grant = Reports.SiteGrant.NONE;
+  private long failedRowsHeard;
+
+  Tally(CallSite site) {
+    this.site = site;
+  }
+
+  /** Counts a row's answer. The only method that other threads than the loop may call. */
+  public void answered(Frame.Source source) {
+    switch (source) {
+      case PAID -> {}
+      case SHARED -> sharedCalls.increment();
+      case CACHED -> cacheHits.increment();
+    }
+  }
+
+  public void watch(Supplier<Health> health) {
+    this.health = health;
+  }
+
+  public void took(long nanos) {
+    timed++;
+    logMillis += Math.log1p(nanos / 1e6);
+  }
+
+  /** What the question took for earlier statements here, for a site that has timed nothing. */
+  public void usuallyTakes(long nanos) {
+    usualMillis = TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+
+  public void hedgeEnded(boolean won) {
+    hedgesWon += won ? 1 : 0;
+    hedgesLost += won ? 0 : 1;
+  }
+
+  /** Zero while the ledger allows no hedging. */
+  public long hedgeAfterNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(grant.hedges().afterMillis());
+  }
+
+  public long hedgesLeft() {
+    return grant.hedges().allowed() - hedges;
+  }
+
+  public void wantHedges(int due) {
+    hedgesDue = due;
+  }
+
+  /** Whether the ledger wants to know if the question works at all. */
+  public boolean isInDoubt() {
+    return grant.inDoubt();
+  }
+
+  /** How many of the site's failed rows the ledger has counted, and seen no harm in. */
+  public long failedRowsHeard() {
+    return failedRowsHeard;
+  }
+
+  long hedgesDue() {
+    return hedgesDue;
+  }
+
+  void sent(Purpose purpose) {
+    calls++;
+    switch (purpose) {
+      case FIRST -> {}
+      case RETRY -> retries++;
+      case HEDGE -> {
+        checkState(hedgesLeft() > 0, "a hedge was not granted");
+        hedges++;
+        hedgesDue = Math.max(0, hedgesDue - 1);
+      }
+    }
+  }
+
+  void add(Bill bill) {
+    inputTokens += bill.inputTokens();
+    outputTokens += bill.outputTokens();
+    cost += bill.cost();
+  }
+
+  Amount spent() {
+    return new Amount(calls, inputTokens + outputTokens, cost);
+  }
+
+  void granted(Reports.Site reported, Reports.SiteGrant grant) {
+    this.grant = grant;
+    if (!grant.inDoubt()) {
+      failedRowsHeard = reported.health().failedRows();
+    }
+  }
+
+  Reports.Site report() {
+    CallStats stats =
+        new CallStats(
+            calls,
+            retries,
+            hedges,
+            sharedCalls.sum(),
+            cacheHits.sum(),
+            inputTokens,
+            outputTokens,
+            cost);
+    return new Reports.Site(
+        site.id(),
+        site.model().name(),
+        site.function().sqlName(),
+        stats,
+        new Reports.Latency(timed, logMillis, usualMillis),
+        new Reports.Races(hedges + hedgesDue, hedgesWon, hedgesLost),
+        health.get());
+  }
+}

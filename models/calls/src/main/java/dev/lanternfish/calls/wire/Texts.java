@@ -1,0 +1,80 @@
+package dev.lanternfish.calls.wire;
+
+import dev.lanternfish.core.Spool;
+import io.airlift.slice.Slice;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/** Keeps the texts of waiting calls: in memory up to a bound, and the long ones on disk past it. */
+public final class Texts {
+  private final Spool spool;
+  private final long memoryLimit;
+  private final AtomicLong memoryBytes = new AtomicLong();
+
+  public Texts(Spool spool, long memoryLimit) {
+    this.spool = spool;
+    this.memoryLimit = memoryLimit;
+  }
+
+  /** Any thread. */
+  public long memoryBytes() {
+    return memoryBytes.get();
+  }
+
+  /** Whether a text of this length would go to disk now. */
+  public boolean wouldSpool(int length) {
+    return length >= Spool.WORTHWHILE_BYTES && memoryBytes.get() + length > memoryLimit;
+  }
+
+  /**
+   * Any thread. A part of a larger array is copied, or one slow call would hold its whole page.
+   *
+   * @throws SqlException if the disk fails
+   */
+  public Text keep(Slice text) {
+    if (wouldSpool(text.length())) {
+      return new Text(text.length(), null, spool.add(text));
+    }
+    memoryBytes.addAndGet(text.length());
+    return new Text(text.length(), text.isCompact() ? text.byteArray() : text.getBytes(), null);
+  }
+
+  /** One kept text. Only the loop may read or release it. */
+  public final class Text {
+    private final int length;
+    private byte @Nullable [] bytes;
+    private final Spool.@Nullable Entry spooled;
+
+    private Text(int length, byte @Nullable [] bytes, Spool.@Nullable Entry spooled) {
+      this.length = length;
+      this.bytes = bytes;
+      this.spooled = spooled;
+    }
+
+    public int length() {
+      return length;
+    }
+
+    public boolean isSpooled() {
+      return spooled != null;
+    }
+
+    /**
+     * @throws SqlException if the disk fails
+     */
+    public byte[] read() {
+      return spooled != null ? spooled.read() : requireNonNull(bytes, "the text was released");
+    }
+
+    /** May be called more than once. */
+    public void release() {
+      if (spooled != null) {
+        spooled.release();
+      } else if (bytes != null) {
+        bytes = null;
+        memoryBytes.addAndGet(-length);
+      }
+    }
+  }
+}

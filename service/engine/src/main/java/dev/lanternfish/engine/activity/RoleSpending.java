@@ -1,0 +1,71 @@
+package dev.lanternfish.engine.activity;
+
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a role and all its members spent on one UTC day, which is what its daily_model_cost binds.
+ * It is written as a {@link UsageEntry} is, and with it.
+ *
+ * @param spent by each life of a coordinator
+ * @param ceilings the total up to which each may go, while it runs statements under the limit
+ */
+record RoleSpending(Key of, Map<Long, Double> spent, Map<Long, Double> ceilings) {
+  static final Keyspace<RoleSpending> KEYSPACE = Keyspace.of("spending", RoleSpending.class);
+
+  /** With the role's id, so that a name that is used again inherits nothing. */
+  record Key(LocalDate day, String role, long id) {
+    String path() {
+      return Keyspace.path(day.toString(), id + "-" + role);
+    }
+  }
+
+  /** On the day of an upgrade from format 1, a user has only a {@link UsageEntry} so far. */
+  static RoleSpending read(Draft catalog, Key key) {
+    return catalog
+        .get(KEYSPACE, key.path())
+        .orElseGet(
+            () -> {
+              double earlier =
+                  key.id() != 0
+                      ? 0
+                      : UsageEntry.read(catalog, key.day(), key.role()).byModel().values().stream()
+                          .mapToDouble(CallStats::cost)
+                          .sum();
+              return new RoleSpending(key, earlier == 0 ? Map.of() : Map.of(0L, earlier), Map.of());
+            });
+  }
+
+  void write(Draft catalog) {
+    catalog.put(KEYSPACE, of.path(), this);
+  }
+
+  double total() {
+    return spent.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  double spentBy(long process) {
+    return spent.getOrDefault(process, 0.0);
+  }
+
+  /** What a process has reserved and not yet spent. */
+  double reservedBy(long process) {
+    return Math.max(0, ceilings.getOrDefault(process, 0.0) - spentBy(process));
+  }
+
+  RoleSpending withSpent(long process, double total) {
+    Map<Long, Double> changed = new TreeMap<>(spent);
+    changed.put(process, total);
+    return new RoleSpending(of, changed, ceilings);
+  }
+
+  RoleSpending withReserved(long process, double amount) {
+    Map<Long, Double> changed = new TreeMap<>(ceilings);
+    changed.compute(process, (_, _) -> amount > 0 ? spentBy(process) + amount : null);
+    return new RoleSpending(of, spent, changed);
+  }
+}
