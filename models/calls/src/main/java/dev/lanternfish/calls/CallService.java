@@ -73,7 +73,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     this.cluster = cluster;
     this.store = store;
     Flusher flusher = new Flusher(loop);
-    spool = new Spool(config.directory().resolveSibling(config.directory().getFileName() + "-texts"));
+    spool =
+        new Spool(config.directory().resolveSibling(config.directory().getFileName() + "-texts"));
     Owner.Resources worker = null;
     if (cluster.membership().self().role() == Member.Role.WORKER) {
       long uploadBytes = config.queueBytes() / 4;

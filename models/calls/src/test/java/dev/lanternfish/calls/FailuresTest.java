@@ -1,5 +1,9 @@
 package dev.lanternfish.calls;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelFunction;
@@ -10,9 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 class FailuresTest extends CallsFixture {
   private static final List<String> TEXTS = rows("row", 300);
@@ -42,7 +43,8 @@ class FailuresTest extends CallsFixture {
         .isEqualTo(Answer.Reason.ATTEMPTS_USED_UP);
     assertThat(gateway.stats().tag("broken").arrivals).isBetween(6L, 10L);
     gateway.configure(Map.of("retry_after", ""));
-    assertThat(reason(statement().ask(summarize(), "HUGEROW"))).isEqualTo(Answer.Reason.INPUT_TOO_LONG);
+    assertThat(reason(statement().ask(summarize(), "HUGEROW")))
+        .isEqualTo(Answer.Reason.INPUT_TOO_LONG);
   }
 
   @Test

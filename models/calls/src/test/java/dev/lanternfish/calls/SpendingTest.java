@@ -1,9 +1,13 @@
 package dev.lanternfish.calls;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.core.model.ModelSettings.Budget;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.ModelSettings.Budget;
 import dev.lanternfish.fakemodel.Stats;
 import java.sql.Statement;
 import java.time.Duration;
@@ -11,9 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 class SpendingTest extends CallsFixture {
   private static final List<String> TEXTS = rows("row", 300);

@@ -1,5 +1,9 @@
 package dev.lanternfish.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.StatementCalls;
@@ -29,9 +33,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 /** A cancel must hold wherever it finds a statement, and not outlast the client's request. */
 @Timeout(60)

@@ -1,8 +1,9 @@
 package dev.lanternfish.core.model;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A CREATE MODEL.
@@ -102,7 +103,24 @@ public record Model(
 
   /** The same model, with the same answers, behind its fallback gateway. */
   public Model onFallback() {
-    return new Model(name, requireNonNull(fallback), null, kind, remoteName, prices, temperature, parameters, maxOutputTokens, packRows, structuredOutput, systemMessage, reuseAnswers, sharing, cacheTtl, cacheGeneration, origin);
+    return new Model(
+        name,
+        requireNonNull(fallback),
+        null,
+        kind,
+        remoteName,
+        prices,
+        temperature,
+        parameters,
+        maxOutputTokens,
+        packRows,
+        structuredOutput,
+        systemMessage,
+        reuseAnswers,
+        sharing,
+        cacheTtl,
+        cacheGeneration,
+        origin);
   }
 
   public double inputPrice() {

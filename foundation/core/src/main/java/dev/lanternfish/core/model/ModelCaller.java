@@ -24,7 +24,9 @@ public interface ModelCaller extends AutoCloseable {
     return 0;
   }
 
-  /** The bytes of open asks' texts that are in memory. Past a few megabytes, long ones go to disk. */
+  /**
+   * The bytes of open asks' texts that are in memory. Past a few megabytes, long ones go to disk.
+   */
   default long heldBytes() {
     return 0;
   }

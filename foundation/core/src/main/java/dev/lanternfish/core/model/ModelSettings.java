@@ -1,7 +1,5 @@
 package dev.lanternfish.core.model;
 
-
-
 /**
  * The session settings that govern a statement's model calls.
  *
@@ -12,7 +10,8 @@ public record ModelSettings(
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, true, true, 16, Budget.UNLIMITED);
 
-  public ModelSettings(ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
+  public ModelSettings(
+      ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
     this(errorPolicy, cache, hedging, subBatch, budget, 0);
   }
 

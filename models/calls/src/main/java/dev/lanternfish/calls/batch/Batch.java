@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.send.Load;
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.spending.Account;
@@ -9,8 +12,6 @@ import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 /** The calls of one request. A probe has none, and a text that no row can be blamed for. */
 final class Batch implements Request, Call.Carrier {

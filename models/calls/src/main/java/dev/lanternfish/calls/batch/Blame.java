@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
@@ -9,8 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * What becomes of one site's calls that were not answered. A row that fails again rests until the

@@ -1,7 +1,8 @@
 package dev.lanternfish.calls.batch;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when all of a site's requests fail. No rows are sent then, only a probe now and again,
@@ -82,7 +83,8 @@ final class Breaker {
       this.cause = cause;
       failedProbes++;
       refusedProbes = refused ? refusedProbes + 1 : 0;
-      boolean quick = refused ? refusedProbes() < QUICK_REFUSED_PROBES : failedProbes < QUICK_PROBES;
+      boolean quick =
+          refused ? refusedProbes() < QUICK_REFUSED_PROBES : failedProbes < QUICK_PROBES;
       delayProbe(now + (quick ? Evidence.PERIOD : PROBE_INTERVAL));
     }
   }

@@ -1,12 +1,13 @@
 package dev.lanternfish.calls.batch;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import static com.google.common.base.Preconditions.checkState;
 
 /** One site's calls, each in the one set that its state names. */
 final class Calls {

@@ -1,8 +1,9 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.gateway.provider.Result;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * What one site's requests say about who is to blame for a failure. A row is blamed once it has

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.core.model.Gateway;
@@ -9,7 +11,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Whether one site's question works at this owner, as the ledger is told. It asks for probes. */
 final class Monitor {
@@ -82,7 +83,8 @@ final class Monitor {
   /** The rows wait, since a limit that is too low is not their fault. */
   void tooHeavy(long tokens) {
     tooHeavy =
-        "its tokens_per_minute leaves a worker too little for a request of %d tokens".formatted(tokens);
+        "its tokens_per_minute leaves a worker too little for a request of %d tokens"
+            .formatted(tokens);
   }
 
   boolean isTooHeavy() {
@@ -137,7 +139,8 @@ final class Monitor {
               ? Health.Kind.QUESTION_REFUSED
               : Health.Kind.WORKER_REFUSED;
       long refused = breaker.refusedProbes();
-      return new Health.Trouble(refused > 0 ? refusal : Health.Kind.OUTAGE, gateway, cause, refused);
+      return new Health.Trouble(
+          refused > 0 ? refusal : Health.Kind.OUTAGE, gateway, cause, refused);
     }
     if (tooHeavy != null) {
       return new Health.Trouble(Health.Kind.OUTAGE, gateway, tooHeavy, 0);

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.batch;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -7,8 +10,6 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
 import java.util.List;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 /** Takes each ending of one site's requests to the calls, the evidence and the monitor. */
 final class Replies {
@@ -73,7 +74,8 @@ final class Replies {
       case Outcome.Oversized(Duration retryAfter) -> {
         String cause = "the request is too large for the gateway's token limit (HTTP 429)";
         monitor.faulted(batch, cause, "", now);
-        blame.suspect(calls, new Result.Failure(Reason.INPUT_TOO_LONG, cause), true, retryAfter, now);
+        blame.suspect(
+            calls, new Result.Failure(Reason.INPUT_TOO_LONG, cause), true, retryAfter, now);
       }
       case Outcome.Transient fault -> {
         monitor.faulted(batch, fault.cause(), fault.detail(), now);

@@ -1,5 +1,10 @@
 package dev.lanternfish.calls.batch;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.send.Source;
@@ -21,10 +26,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** One call site of one statement at one owner: its calls, and the requests that it has open. */
 public final class SiteQueue {
@@ -94,7 +95,14 @@ public final class SiteQueue {
     packer = new Packer(model, remote, tokens, account, requests);
     replies =
         new Replies(
-            tally, remote, habits, tokens, evidence, monitor, blame, () -> sender.standDown(requests));
+            tally,
+            remote,
+            habits,
+            tokens,
+            evidence,
+            monitor,
+            blame,
+            () -> sender.standDown(requests));
     tally.usuallyTakes(habits.usualNanos());
     tally.watch(this::health);
     sender.add(requests);
@@ -159,7 +167,9 @@ public final class SiteQueue {
     offer(loop.nanos());
   }
 
-  /** Hangs up on its requests, except those in which {@code heirs} finds a site with an interest. */
+  /**
+   * Hangs up on its requests, except those in which {@code heirs} finds a site with an interest.
+   */
   public void close(Function<Call, @Nullable SiteQueue> heirs) {
     closed = true;
     sender.remove(requests);

@@ -1,23 +1,40 @@
 package dev.lanternfish.calls.flight;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Outbox;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Link;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
 
-/** The lanes from one asking node. It is sent one answer for each ask, which bounds its outbox. */
+/** The lanes from one asking node. Answers wait on the heap while the link is full. */
 final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
+  private record Waiting(Frame.Answered frame, Room.Share share) {
+    long bytes() {
+      int value = frame.result() instanceof Result.Value(byte[] bytes) ? bytes.length : 0;
+      return (long) InboundLane.ASK_BYTES + value;
+    }
+  }
+
   final Map<Integer, InboundLane> lanes = new LinkedHashMap<>();
   private final Set<InboundLane> changed = new LinkedHashSet<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Link link;
+  private final Loop loop;
   private final Outbox outbox;
   private final Flusher flusher;
 
-  AskerLink(Link link, Flusher flusher) {
+  AskerLink(Link link, Loop loop, Flusher flusher) {
+    this.link = link;
+    this.loop = loop;
     outbox = new Outbox(link);
     this.flusher = flusher;
   }
@@ -34,6 +51,35 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   @Override
   public void send(Frame.ToAsker frame) {
     outbox.add(frame);
+  }
+
+  @Override
+  public void answer(Frame.Answered frame, Room.Share share) {
+    if (waiting.isEmpty() && link.isWritable()) {
+      outbox.add(frame);
+      return;
+    }
+    if (waiting.isEmpty()) {
+      link.whenWritable().thenRunAsync(this::drain, loop);
+    }
+    Waiting answer = new Waiting(frame, share);
+    waiting.add(answer);
+    share.holdAnswer(answer.bytes());
+  }
+
+  /** A closed link drops what it is sent. */
+  private void drain() {
+    while ((link.isWritable() || link.closed().isDone())
+        && waiting.poll() instanceof Waiting next) {
+      if (lanes.containsKey(next.frame().lane())) {
+        outbox.add(next.frame());
+      }
+      next.share().holdAnswer(-next.bytes());
+    }
+    outbox.flush();
+    if (!waiting.isEmpty()) {
+      link.whenWritable().thenRunAsync(this::drain, loop);
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.flight;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.batch.Call;
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
@@ -15,8 +18,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The one pursuit of a key on this owner, which every equal ask joins. It stands in the queue of

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.flight;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
@@ -11,16 +14,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-/** The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not. */
+/**
+ * The owner's end of a lane. It outlives a lapse of the statement's lease, which its site does not.
+ */
 final class InboundLane {
   static final int ASK_BYTES = 128;
 
   /** The link that the lane is on. */
   interface Reply {
     void send(Frame.ToAsker frame);
+
+    /** {@code share} is charged for as long as the answer waits for the link. */
+    void answer(Frame.Answered frame, Room.Share share);
 
     /** Has the link flushed, the sooner the larger a part {@code held} is of {@code open}. */
     void flush(InboundLane lane, int held, int open);
@@ -169,7 +175,10 @@ final class InboundLane {
     @Override
     public void answer(Result result, Frame.Source source) {
       end();
-      send(new Frame.Answered(InboundLane.this.id, id, source, Math.max(0, queueMillis), result));
+      link.answer(
+          new Frame.Answered(InboundLane.this.id, id, source, Math.max(0, queueMillis), result),
+          share);
+      link.flush(InboundLane.this, ++heldFrames, asks.size());
     }
 
     @Override

@@ -15,8 +15,10 @@ import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +36,8 @@ final class Outcomes implements Flusher.Flushable {
   /** A question is marked as answered in so many of the shards that its first values fall in. */
   private static final int QUESTION_MARKS = 4;
 
+  private static final int FIRST_SEARCHES = 256;
+  private static final int MOST_SEARCHES = 16_384;
   private static final byte[] MARK = {1};
 
   /** Hears once what the store has. */
@@ -53,9 +57,13 @@ final class Outcomes implements Flusher.Flushable {
   private final long writer;
   private final long run;
   private final long startedAtMillis;
-  private final List<Search> held = new ArrayList<>();
+  private final Deque<Search> held = new ArrayDeque<>();
   private int questionMarks;
   private boolean sawValue;
+  private int queued;
+  private int searching;
+  private int mostSearching = FIRST_SEARCHES;
+  private int largestValue = 1;
 
   /**
    * A shard is marked with the run's first failure in it. Until a look-up finds that it has no
@@ -82,7 +90,8 @@ final class Outcomes implements Flusher.Flushable {
     shelf = Shelf.of(model);
     writer = Deal.hash(statement.id());
     // A failure under one cap says nothing about another.
-    run = Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
+    run =
+        Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
     startedAtMillis = loop.epochMillis();
   }
 
@@ -92,7 +101,8 @@ final class Outcomes implements Flusher.Flushable {
    */
   void lookUp(CallKey key, Question question, Reader reader, int queued) {
     Search search = new Search(key, question, reader);
-    if (queued == 0 && held.isEmpty()) {
+    this.queued = queued;
+    if (queued == 0 && held.isEmpty() && maySearch()) {
       search.start();
     } else {
       held.add(search);
@@ -102,8 +112,28 @@ final class Outcomes implements Flusher.Flushable {
 
   @Override
   public void flush() {
-    held.forEach(Search::start);
+    while (maySearch() && held.poll() instanceof Search search) {
+      search.start();
+    }
+  }
+
+  void close() {
     held.clear();
+  }
+
+  /** Stored answers are read only as fast as their askers take them. */
+  private boolean maySearch() {
+    return searching < mostSearching && !share.isBackedUp();
+  }
+
+  private void searched(@Nullable Stored found) {
+    searching--;
+    largestValue = Math.max(largestValue, found == null ? 0 : found.value().length);
+    mostSearching =
+        Math.min(mostSearching + 1, Math.clamp(Room.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
+    if (!held.isEmpty()) {
+      flusher.schedule(this, held.size(), queued);
+    }
   }
 
   /** Another owner may have had its shards for a while. */
@@ -228,6 +258,7 @@ final class Outcomes implements Flusher.Flushable {
     }
 
     void start() {
+      searching++;
       if (mayHaveFailures(key.shard())) {
         pending++;
         get(
@@ -260,6 +291,7 @@ final class Outcomes implements Flusher.Flushable {
       if (--pending > 0) {
         return;
       }
+      searched(value);
       if (failure != null) {
         reader.found(Json.read(failure.value(), Result.Failure.class), Frame.Source.SHARED);
       } else if (value != null

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.flight;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.calls.batch.RemoteModel;
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.send.Senders;
@@ -22,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** One statement at one owner, for as long as its account lasts. */
 final class OwnedStatement implements Account.Spender {
@@ -54,6 +55,7 @@ final class OwnedStatement implements Account.Spender {
     this.share = share;
     this.onEnd = onEnd;
     fedAt = services.loop().nanos();
+    share.onDrained(() -> outcomes.values().forEach(services.flusher()::soon));
   }
 
   /** Gives the lane its site, or tells it that the statement has failed. */
@@ -128,6 +130,7 @@ final class OwnedStatement implements Account.Spender {
   public void end() {
     lanes.forEach(InboundLane::detach);
     lanes.clear();
+    outcomes.values().forEach(Outcomes::close);
     sites.values().forEach(site -> site.queue().close(Flight::heirOf));
     onEnd.run();
   }
@@ -148,7 +151,7 @@ final class OwnedStatement implements Account.Spender {
 
     @Override
     public boolean mayBuy() {
-      return services.storage().hasRoom();
+      return services.storage().hasRoom() && !share.isBackedUp();
     }
 
     @Override

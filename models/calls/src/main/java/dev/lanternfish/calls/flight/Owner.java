@@ -45,7 +45,8 @@ public final class Owner {
   public record Resources(
       Storage storage, Transmitter.Factory transmitters, Spool spool, long memoryBytes) {}
 
-  public Owner(Loop loop, Flusher flusher, Cluster cluster, Accounts accounts, Resources resources) {
+  public Owner(
+      Loop loop, Flusher flusher, Cluster cluster, Accounts accounts, Resources resources) {
     this.loop = loop;
     this.flusher = flusher;
     this.accounts = accounts;
@@ -77,7 +78,7 @@ public final class Owner {
   }
 
   public void receive(Link from, List<Frame> frames) {
-    AskerLink link = links.computeIfAbsent(from, _ -> new AskerLink(from, flusher));
+    AskerLink link = links.computeIfAbsent(from, _ -> new AskerLink(from, loop, flusher));
     long now = loop.nanos();
     for (Frame frame : frames) {
       receive(link, (Frame.ToOwner) frame, now);

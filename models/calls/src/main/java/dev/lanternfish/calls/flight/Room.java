@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.flight;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.Spool;
 import io.airlift.slice.Slice;
 import java.util.concurrent.atomic.AtomicLong;
-import static com.google.common.base.Preconditions.checkState;
 
 /** An owner's memory and disk for calls, with the last quarter kept for small statements. */
 final class Room {
@@ -13,6 +14,9 @@ final class Room {
 
   /** The texts that one statement may have on this node's disk. */
   private static final long DISK_BYTES = 2L << 30;
+
+  /** One statement's answers that may wait for slow askers, or be on their way from the store. */
+  static final int ANSWER_BYTES = 4 << 20;
 
   private final long limit;
   private final Texts texts;
@@ -32,6 +36,8 @@ final class Room {
   final class Share {
     private long held;
     private long spooled;
+    private long undelivered;
+    private Runnable onDrained = () -> {};
 
     /** A statement that holds nothing gets in whatever its size, so that none waits for ever. */
     boolean admits(int overhead, int textBytes) {
@@ -41,6 +47,25 @@ final class Room {
       boolean small = held == 0 || held + size <= limit / SMALL_SHARE_ONE_IN;
       return (small ? all < limit : all + size <= limit / 4 * 3)
           && (!spools || spooled < DISK_BYTES);
+    }
+
+    /** While this is true, no more answers are read from the store or bought. */
+    boolean isBackedUp() {
+      return undelivered > ANSWER_BYTES;
+    }
+
+    void onDrained(Runnable task) {
+      onDrained = task;
+    }
+
+    /** Counts answers that wait for their link. */
+    void holdAnswer(long change) {
+      boolean backedUp = isBackedUp();
+      undelivered += change;
+      hold(change);
+      if (backedUp && !isBackedUp()) {
+        onDrained.run();
+      }
     }
 
     boolean isLarge() {

@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.calls.wire.Loop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** Carries calls from the tasks' threads to the loop, in batches. */
 final class Inbox {

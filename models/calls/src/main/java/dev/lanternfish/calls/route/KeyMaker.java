@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.wire.CallKey;
@@ -13,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** A call site with its arguments besides the text. It turns texts into keys. */
 final class KeyMaker {

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
@@ -23,8 +26,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** One task's calls at one call site, spread over a lane to each owner. */
 final class SiteCaller implements PendingCall.Origin, Lane.Client {

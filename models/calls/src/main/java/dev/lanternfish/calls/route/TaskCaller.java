@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
@@ -15,9 +17,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-/** One task's calls. Checking and hashing happen on the task's threads, and the rest on the loop. */
+/**
+ * One task's calls. Checking and hashing happen on the task's threads, and the rest on the loop.
+ */
 final class TaskCaller implements ModelCaller, SiteCaller.Task {
   private static final int MAX_TEXT_BYTES = 16 << 20;
 
@@ -42,7 +45,8 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   @Override
   public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
     SiteCaller caller =
-        sites.computeIfAbsent(site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
+        sites.computeIfAbsent(
+            site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
       if (site.function() == ModelFunction.AGGREGATE) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.send;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Bill;
@@ -15,7 +17,6 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Usage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
 
 /** One HTTP request. However it ends, its permit is returned and it is billed once. */
 final class Attempt implements Exchange.Listener, Request.Handle {
@@ -81,8 +82,13 @@ final class Attempt implements Exchange.Listener, Request.Handle {
 
   @Override
   public void abort() {
+    pay(request.load().unread(model()));
     hangUp.run();
-    end(request.load().unread(model()));
+  }
+
+  @Override
+  public void released() {
+    end(Bill.NOTHING);
   }
 
   @Override
@@ -116,6 +122,7 @@ final class Attempt implements Exchange.Listener, Request.Handle {
     request.ended(new Outcome.Transient(cause), observer.nanos());
   }
 
+  @Override
   public void lost(String cause) {
     end(request.load().unread(model()));
     request.lost(cause, observer.nanos());
@@ -127,7 +134,9 @@ final class Attempt implements Exchange.Listener, Request.Handle {
     request.ended(new Outcome.Throttled(Duration.ZERO, ""), observer.nanos());
   }
 
-  /** A stream can be reset while its bytes are still on their way, and the permit waits for them. */
+  /**
+   * A stream can be reset while its bytes are still on their way, and the permit waits for them.
+   */
   private void end(Bill bill) {
     checkState(!ended, "a request ended twice");
     ended = true;

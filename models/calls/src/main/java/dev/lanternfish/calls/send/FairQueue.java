@@ -1,12 +1,13 @@
 package dev.lanternfish.calls.send;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Shares a gateway among users, then among a user's statements, then among a statement's sources,

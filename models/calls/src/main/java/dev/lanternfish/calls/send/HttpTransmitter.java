@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.send;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Gateway;
@@ -12,21 +14,18 @@ import dev.lanternfish.net.Transport;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Sends over HTTP, with this node's credentials. */
 public final class HttpTransmitter implements Transmitter {
   private final Credentials credentials;
-  private final GatewayClient shared;
-  private final GatewayClient isolated;
+  private final GatewayClient client;
   private @Nullable Target target;
   private GatewayClient.@Nullable Trouble noCredentials;
 
   public HttpTransmitter(
       Transport transport, Gateway gateway, Map<String, String> environment, Runnable onReady) {
     credentials = new Credentials(gateway, environment);
-    shared = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
-    isolated = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
+    client = new GatewayClient(transport, gateway, Permits.DELIVERY_TIMEOUT, onReady);
   }
 
   @Override
@@ -38,34 +37,37 @@ public final class HttpTransmitter implements Transmitter {
       noCredentials = new GatewayClient.Trouble(String.valueOf(e.getMessage()), true);
       return false;
     }
-    return alone ? isolated.ready(1) : shared.ready(waiting);
+    return alone ? client.readyAlone() : client.ready(waiting);
   }
 
   @Override
   public Runnable send(Post post, boolean alone, Exchange.Listener listener) {
-    return (alone ? isolated : shared).send(requireNonNull(target), post, listener)::abort;
+    Target to = requireNonNull(target);
+    return (alone ? client.sendAlone(to, post, listener) : client.send(to, post, listener))::abort;
+  }
+
+  @Override
+  public boolean abortsFreeSlots() {
+    return client.abortsFreeSlots();
   }
 
   @Override
   public void write(BooleanSupplier allowed) {
-    shared.write(allowed);
-    isolated.write(allowed);
+    client.write(allowed);
   }
 
   @Override
   public void flush(BooleanSupplier allowed) {
-    shared.flush(allowed);
-    isolated.flush(allowed);
+    client.flush(allowed);
   }
 
   @Override
   public GatewayClient.@Nullable Trouble trouble() {
-    return noCredentials != null ? noCredentials : shared.trouble();
+    return noCredentials != null ? noCredentials : client.trouble();
   }
 
   @Override
   public void close() {
-    shared.close();
-    isolated.close();
+    client.close();
   }
 }

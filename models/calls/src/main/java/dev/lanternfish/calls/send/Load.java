@@ -13,7 +13,8 @@ import dev.lanternfish.core.model.Quota;
  * @param mostInput what no tokenizer's count exceeds
  * @param cap the most that the reply may hold
  */
-public record Load(long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
+public record Load(
+    long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
   /** What to take from a token limit on sending. */
   public long weight(Quota.TokenCounting rule) {
     return counted(rule, likelyInput, cap);

@@ -1,11 +1,12 @@
 package dev.lanternfish.calls.send;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.gateway.http.GatewayClient;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Whether this worker can use one gateway. One that cannot connect, or that is refused whatever it
@@ -81,7 +82,10 @@ final class Reachability {
     String address = gateway.url().getHost() + (port < 0 ? "" : ":" + port);
     var outage =
         new Health.Trouble(
-            Health.Kind.OUTAGE, gateway.name(), "cannot reach " + address + ": " + found.cause(), 0);
+            Health.Kind.OUTAGE,
+            gateway.name(),
+            "cannot reach " + address + ": " + found.cause(),
+            0);
     return found.lasting()
         ? new Health.Trouble(
             Health.Kind.WORKER_REFUSED, gateway.name(), outage.describe(), Integer.MAX_VALUE)

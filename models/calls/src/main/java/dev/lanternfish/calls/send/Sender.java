@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.send;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Health;
@@ -19,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Sends one gateway's requests. A source waits in the fair queue until it has a lease, budget, a
@@ -62,7 +63,11 @@ public final class Sender {
   private boolean ticking;
 
   Sender(
-      Gateway gateway, Transmitter.Factory factory, Loop loop, Permits permits, GatewayMeters meters) {
+      Gateway gateway,
+      Transmitter.Factory factory,
+      Loop loop,
+      Permits permits,
+      GatewayMeters meters) {
     this.loop = loop;
     this.permits = permits;
     this.meters = meters;
@@ -102,9 +107,9 @@ public final class Sender {
     reachability.refused(source, loop.nanos());
   }
 
-  /** Whether max_in_flight is what requests wait for. */
+  /** Whether max_in_flight is what requests wait for, and hanging up on one would help. */
   public boolean isShortOfSlots() {
-    return lastSentAt - slotFreedAt < RECENTLY;
+    return lastSentAt - slotFreedAt < RECENTLY && transmitter.abortsFreeSlots();
   }
 
   boolean isIdle() {

@@ -20,6 +20,8 @@ public interface Transmitter extends AutoCloseable {
   /** Only straight after {@link #ready} said yes. Returns the way to hang up. */
   Runnable send(Post post, boolean alone, Exchange.Listener listener);
 
+  boolean abortsFreeSlots();
+
   /** Writes what was sent, when more is about to follow. */
   void write(BooleanSupplier allowed);
 

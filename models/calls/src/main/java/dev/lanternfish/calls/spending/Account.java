@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.spending;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -11,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * One statement on one node, for as long as the node holds its lease. A request first reserves the

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.spending;
 
-
-
 /** A quantity of each thing that a statement can have a budget for. */
 public record Amount(long calls, long tokens, double cost) {
   public static final Amount ZERO = new Amount(0, 0, 0);

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.spending;
 
-
-
 /**
  * What one request cost, however it ended. Budgets, daily limits and every report are sums of
  * these.

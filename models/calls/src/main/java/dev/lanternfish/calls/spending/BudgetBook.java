@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.spending;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
 import java.math.BigDecimal;
@@ -7,8 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Shares one statement's budget, and its hold on the daily limits, among its accounts. Their

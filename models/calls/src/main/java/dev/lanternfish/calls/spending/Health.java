@@ -46,7 +46,9 @@ public record Health(
    */
   public record Trouble(Kind kind, String gateway, String cause, long refusedProbes) {
     public String describe() {
-      return refusedProbes > 0 ? cause : "gateway \"%s\" is unavailable: %s".formatted(gateway, cause);
+      return refusedProbes > 0
+          ? cause
+          : "gateway \"%s\" is unavailable: %s".formatted(gateway, cause);
     }
   }
 

@@ -55,7 +55,10 @@ final class HedgeBook {
     OptionalDouble usual =
         remembered.isPresent()
             ? remembered
-            : latencies.stream().mapToLong(Reports.Latency::usualMillis).filter(ms -> ms > 0).average();
+            : latencies.stream()
+                .mapToLong(Reports.Latency::usualMillis)
+                .filter(ms -> ms > 0)
+                .average();
     if (timed == 0 || (timed < SAMPLES_TO_TRUST && usual.isPresent())) {
       return usual;
     }

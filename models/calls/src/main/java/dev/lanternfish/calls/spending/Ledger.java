@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.spending;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
@@ -12,12 +15,12 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** One statement's accounts on all nodes, as its coordinator last heard of them. */
 final class Ledger {
-  /** An owner that waits for anything reports five times a second, so a silent one is gone or idle. */
+  /**
+   * An owner that waits for anything reports five times a second, so a silent one is gone or idle.
+   */
   private static final long SILENCE = SECONDS.toNanos(3);
 
   /** One of an account's call sites. */
@@ -41,7 +44,11 @@ final class Ledger {
   private Reports.@Nullable Failure failure;
 
   /** {@code rememberedMedians} outlives the ledger: one row alone has no median of its own. */
-  Ledger(StatementContext statement, long maxHedgesPerSite, DailySpending daily, Map<String, Double> rememberedMedians) {
+  Ledger(
+      StatementContext statement,
+      long maxHedgesPerSite,
+      DailySpending daily,
+      Map<String, Double> rememberedMedians) {
     this.daily = daily;
     this.statement = statement;
     this.maxHedgesPerSite = maxHedgesPerSite;
@@ -67,8 +74,7 @@ final class Ledger {
   }
 
   /** Answers a report that was just recorded. */
-  Reports.Grant grant(
-      String worker, Reports.Report report, int workers, long now) {
+  Reports.Grant grant(String worker, Reports.Report report, int workers, long now) {
     List<Reports.SiteGrant> granted = new ArrayList<>();
     for (Reports.Site site : report.sites()) {
       SiteBook book = book(site);
@@ -87,7 +93,8 @@ final class Ledger {
     if (failure == null && budget.refusal(now) instanceof String refusal) {
       failure = new Reports.Failure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, refusal);
     }
-    return new Reports.Grant(ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.limitsCost(), failure);
+    return new Reports.Grant(
+        ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.limitsCost(), failure);
   }
 
   private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {
@@ -97,7 +104,8 @@ final class Ledger {
         (holder, share) -> {
           Health health = share.health();
           all.add(health);
-          if (!health.isPending() || now - requireNonNull(heard.get(holder.account())).at() < SILENCE) {
+          if (!health.isPending()
+              || now - requireNonNull(heard.get(holder.account())).at() < SILENCE) {
             live.add(health);
           }
         });
@@ -110,7 +118,8 @@ final class Ledger {
   Map<Integer, CallStats> bySite() {
     Map<Integer, CallStats> stats = new TreeMap<>();
     sites.forEach(
-        (id, book) -> book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
+        (id, book) ->
+            book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
     return stats;
   }
 

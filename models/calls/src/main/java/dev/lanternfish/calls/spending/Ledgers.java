@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.spending;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.cluster.Membership;
@@ -12,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /** The ledgers of the statements that a coordinator runs. One lock guards them all. */
 public final class Ledgers {

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.spending;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Decides when one call site's troubles fail its statement. No owner can tell alone: its key may be
@@ -23,7 +24,9 @@ final class SiteJudge {
 
   private static final int REFUSED_PROBES = 10;
 
-  /** A refused worker gives up its shards, and so many must be refused before all are taken to be. */
+  /**
+   * A refused worker gives up its shards, and so many must be refused before all are taken to be.
+   */
   private static final int OPINIONS = 3;
 
   private static final long JOB_AWAITS_OPINIONS = SECONDS.toNanos(30);
@@ -78,7 +81,10 @@ final class SiteJudge {
     long stuck = now - stuckSince.orElse(now);
     stuckSince = OptionalLong.of(now - stuck);
     if (trouble.kind() == Health.Kind.OUTAGE) {
-      return job || stuck < PATIENCE ? null : "gateway \"%s\" has been unavailable for 10 s: %s".formatted(trouble.gateway(), trouble.cause());
+      return job || stuck < PATIENCE
+          ? null
+          : "gateway \"%s\" has been unavailable for 10 s: %s"
+              .formatted(trouble.gateway(), trouble.cause());
     }
     boolean worksElsewhere = now - workedAt < RECENT || live.stream().anyMatch(Health::busy);
     return !worksElsewhere && isRefusedForAll(trouble, workers, stuck) ? trouble.cause() : null;

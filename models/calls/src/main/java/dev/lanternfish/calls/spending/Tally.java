@@ -1,12 +1,13 @@
 package dev.lanternfish.calls.spending;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import static com.google.common.base.Preconditions.checkState;
 
 /** One node's counts for one call site of a statement, and the ledger's latest word on it. */
 public final class Tally {

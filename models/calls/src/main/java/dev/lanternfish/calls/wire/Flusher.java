@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.wire;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Decides when gathered frames go out. Waking a thread on each of two nodes costs more than a row

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -14,7 +16,6 @@ import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {

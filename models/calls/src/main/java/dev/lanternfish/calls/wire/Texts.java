@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.Spool;
 import io.airlift.slice.Slice;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Keeps the texts of waiting calls: in memory up to a bound, and the long ones on disk past it. */
 public final class Texts {

@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.send;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FairQueueTest {
   private final FairQueue<String> queue = new FairQueue<>();

@@ -1,10 +1,11 @@
 package dev.lanternfish.calls.spending;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.lanternfish.core.model.CallStats;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HedgeBookTest {
   private final HedgeBook book = new HedgeBook(Long.MAX_VALUE);
@@ -48,6 +49,13 @@ class HedgeBookTest {
 
   private static Reports.Site site(long calls, long won, long lost) {
     CallStats stats = new CallStats(calls, 0, 0, 0, 0, 0, 0, 0);
-    return new Reports.Site(0, "small", "ai_filter", stats, new Reports.Latency(calls, calls * Math.log1p(300), 0), new Reports.Races(0, won, lost), Health.IDLE);
+    return new Reports.Site(
+        0,
+        "small",
+        "ai_filter",
+        stats,
+        new Reports.Latency(calls, calls * Math.log1p(300), 0),
+        new Reports.Races(0, won, lost),
+        Health.IDLE);
   }
 }

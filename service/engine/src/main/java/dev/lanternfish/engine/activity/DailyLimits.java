@@ -1,5 +1,10 @@
 package dev.lanternfish.engine.activity;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
@@ -21,8 +26,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Holds each role, with all its members, to its {@code daily_model_cost} across coordinators. A
@@ -34,10 +37,31 @@ public final class DailyLimits implements DailySpending {
   private static final Logger LOG = LoggerFactory.getLogger(DailyLimits.class);
   private static final long IDLE_AFTER = SECONDS.toNanos(2);
 
-  /** One statement's unspent money. */
-  private record Claim(String user, double held, double needed, long activeAt) {}
+  /** A statement's nodes report in turn, and one that is short says so five times a second. */
+  private static final long SHORTAGE_LASTS = MILLISECONDS.toNanos(600);
 
-  /** The sum of the claims on one role. */
+  /**
+   * One statement's unspent money.
+   *
+   * @param lacks what it last needed beyond that, and did not get
+   */
+  private static final class Claim {
+    final String user;
+    double held;
+    double lacks;
+    long lackedAt;
+    long activeAt = System.nanoTime();
+
+    Claim(String user) {
+      this.user = user;
+    }
+  }
+
+  /**
+   * The claims on one role.
+   *
+   * @param needed what they hold, and the least that lets one of those that are short go on
+   */
   private record Demand(double held, double needed, boolean active) {}
 
   private final Catalog catalog;
@@ -61,7 +85,7 @@ public final class DailyLimits implements DailySpending {
   /** Reserves money before the statement's first call asks for it. */
   public void admit(Activity activity) {
     synchronized (this) {
-      claims.putIfAbsent(activity.id(), new Claim(activity.user(), 0, 0, System.nanoTime()));
+      claims.putIfAbsent(activity.id(), new Claim(activity.user()));
     }
     limitsOf(activity.user()).forEach(this::adjust);
   }
@@ -78,13 +102,15 @@ public final class DailyLimits implements DailySpending {
     }
   }
 
-  /** Tops up the reservations that run low, and returns idle ones. Call it several times a second. */
+  /**
+   * Tops up the reservations that run low, and returns idle ones. Call it several times a second.
+   */
   public void renew() {
     Set<RoleSpending.Key> limits = new HashSet<>();
     synchronized (this) {
       ceilings.keySet().removeIf(key -> !key.day().equals(UsageLedger.today()));
       limits.addAll(ceilings.keySet());
-      claims.values().forEach(claim -> limits.addAll(limitsOf(claim.user())));
+      claims.values().forEach(claim -> limits.addAll(limitsOf(claim.user)));
     }
     limits.forEach(this::adjust);
   }
@@ -96,7 +122,7 @@ public final class DailyLimits implements DailySpending {
 
   @Override
   public synchronized @Nullable Hold hold(StatementContext statement, Request request) {
-    Claim before = claims.remove(statement.id());
+    Claim claim = requireNonNullElse(claims.remove(statement.id()), new Claim(statement.user()));
     Draft cached = new Draft(catalog.cached());
     double room = Double.MAX_VALUE;
     double left = Double.MAX_VALUE;
@@ -112,11 +138,16 @@ public final class DailyLimits implements DailySpending {
     if (tightest == null) {
       return null;
     }
-    double granted =
-        room < request.needed() ? request.held() : Math.max(request.held(), Math.min(request.wanted(), room));
-    long activeAt = request.wanted() > 0 || before == null ? System.nanoTime() : before.activeAt();
-    claims.put(statement.id(), new Claim(statement.user(), granted, request.needed(), activeAt));
-    return new Hold(granted, left, tightest);
+    claims.put(statement.id(), claim);
+    claim.held = request.held();
+    if (room >= request.needed()) {
+      claim.held = Math.max(claim.held, Math.min(request.wanted(), room));
+    } else if (request.needed() > request.held()) {
+      claim.lacks = request.needed() - request.held();
+      claim.lackedAt = System.nanoTime();
+    }
+    claim.activeAt = request.wanted() > 0 ? System.nanoTime() : claim.activeAt;
+    return new Hold(claim.held, left, tightest);
   }
 
   @Override
@@ -140,7 +171,8 @@ public final class DailyLimits implements DailySpending {
           };
       catalog.commit(edit::changeOf);
       synchronized (this) {
-        ceilings.compute(key, (_, _) -> requireNonNull(written.get()).ceilings().get(ledger.self()));
+        ceilings.compute(
+            key, (_, _) -> requireNonNull(written.get()).ceilings().get(ledger.self()));
       }
     }
   }
@@ -157,7 +189,7 @@ public final class DailyLimits implements DailySpending {
     }
     return reserved < target / 2
         || reserved > target * 1.5
-        || (reserved < demand.needed() && reserved < target * 0.99);
+        || (reserved < demand.needed() && target >= demand.needed());
   }
 
   private synchronized RoleSpending plan(Draft draft, RoleSpending.Key key) {
@@ -175,7 +207,9 @@ public final class DailyLimits implements DailySpending {
             .mapToDouble(peer -> entry.reservedBy(peer.incarnation()))
             .sum();
     double free = limit(draft, entry.of()) - entry.total() - elsewhere;
-    double wanted = demand.active() ? Math.max(free / 2, demand.needed() * 1.1) : 0;
+    // Crumbs are given back, or two coordinators could each hold too little for ever.
+    boolean useful = demand.active() && free >= demand.needed();
+    double wanted = useful ? Math.max(free / 2, demand.needed() * 1.1) : 0;
     return Math.max(Math.max(0, demand.held()), Math.min(free, wanted));
   }
 
@@ -185,16 +219,19 @@ public final class DailyLimits implements DailySpending {
 
   private Demand demandOn(RoleSpending.Key key) {
     double held = 0;
-    double needed = 0;
+    double least = Double.POSITIVE_INFINITY;
     boolean active = false;
+    long now = System.nanoTime();
     for (Claim claim : claims.values()) {
-      if (limitsOf(claim.user()).contains(key)) {
-        held += claim.held();
-        needed += Math.max(claim.held(), claim.needed());
-        active |= System.nanoTime() - claim.activeAt() < IDLE_AFTER;
+      if (limitsOf(claim.user).contains(key)) {
+        held += claim.held;
+        active |= now - claim.activeAt < IDLE_AFTER;
+        if (claim.lacks > 0 && now - claim.lackedAt < SHORTAGE_LASTS) {
+          least = Math.min(least, claim.lacks);
+        }
       }
     }
-    return new Demand(held, needed, active);
+    return new Demand(held, Double.isFinite(least) ? held + least : held, active);
   }
 
   /** Zero once the limit or the role is gone, since nothing then needs a reservation. */

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Adds up the statements' bills by day: for each user and model, and for each role. Thread-safe. */
+/**
+ * Adds up the statements' bills by day: for each user and model, and for each role. Thread-safe.
+ */
 public final class UsageLedger {
   private static final int RETENTION_DAYS = 35;
   private static final Method<Boolean, Boolean> SAVE =

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.SqlType;
@@ -29,8 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
