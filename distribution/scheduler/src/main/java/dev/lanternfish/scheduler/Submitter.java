@@ -9,6 +9,10 @@ public interface Submitter {
   /** Asked at each renewal of the lease. While it is false, the calls pause. Must not block. */
   boolean isFresh();
 
+  default boolean isAdministrator() {
+    return false;
+  }
+
   /** Where a job records its finished pieces. */
   default Optional<PieceLog> pieces() {
     return Optional.empty();

@@ -11,9 +11,10 @@ import java.util.Set;
  *     coordinator
  * @param callSites by id
  * @param limitedSites the ids of the call sites under a LIMIT, whose hedges must fit in its slack
+ * @param estimatedCalls the requests expected at the gateways if no answer is stored
  */
 public record DistributedPlan(
-    List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites) {
+    List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites, long estimatedCalls) {
   /** Whether several RemoteSources read a fragment. */
   public boolean isShared(Fragment fragment) {
     return fragments.stream()

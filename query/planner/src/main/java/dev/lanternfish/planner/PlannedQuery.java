@@ -56,7 +56,7 @@ public final class PlannedQuery {
 
   /** The requests expected at the gateways if no answer is stored. */
   public long estimatedCalls() {
-    return Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum());
+    return plan.estimatedCalls();
   }
 
   public double estimatedCost() {

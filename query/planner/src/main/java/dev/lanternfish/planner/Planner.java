@@ -125,7 +125,8 @@ public final class Planner {
         new DistributedPlan(
             fragments,
             sites.stream().map(SiteEstimate::site).toList(),
-            limitedSites(rel, readInPart));
+            limitedSites(rel, readInPart),
+ Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()));
     return new PlannedQuery(
         plan,
         new PlanText(plan, annotations, context.timeZone()),

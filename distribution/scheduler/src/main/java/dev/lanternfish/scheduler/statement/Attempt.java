@@ -53,7 +53,7 @@ final class Attempt {
   Attempt(Statement statement, List<Stage> stages) {
     this.statement = statement;
     this.stages = stages;
-    resultMemory = statement.node.memory().account(statement.context.id(), statement.callsModels());
+    resultMemory = statement.node.memory().account(statement.context.id(), statement.callsModels(), Reserves.of(statement));
     result = new PageQueue(resultMemory.reserve(), RESULT_BYTES, 1);
     ties = new RootTies(statement.rows, result, statement.demand, statement.history);
   }

@@ -48,7 +48,7 @@ final class Placement {
   CompletableFuture<Boolean> prepare(RootTies ties) {
     Assignment assignment =
         new Assignment(
-            id, statement.context, statement.callsModels(), statement.limitSlack / 2, tasks);
+            id, statement.context, statement.callsModels(), Reserves.of(statement), statement.limitSlack / 2, tasks);
     return isLocal()
         ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
         : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);

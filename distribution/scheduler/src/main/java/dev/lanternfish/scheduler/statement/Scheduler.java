@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.util.List;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.StatementContext;
@@ -24,12 +26,9 @@ public final class Scheduler implements StatementRunner {
 
   final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
 
-  /** Statements that call models wait apart, so a stalled gateway holds up no plain SQL. */
-  final AdmissionLine plainLine = new AdmissionLine();
+  private final Map<List<Object>, AdmissionLine> lines = new ConcurrentHashMap<>();
 
-  final AdmissionLine callingLine = new AdmissionLine();
-
-  /** Counting from a random start keeps the ids of different coordinators and lives apart. */
+/** Counting from a random start keeps the ids of different coordinators and lives apart. */
   private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
 
   public Scheduler(TaskHost host) {
@@ -58,6 +57,15 @@ public final class Scheduler implements StatementRunner {
     return StagedStatement.isOneStage(plan)
         ? new StagedStatement(statement, null)
         : new StreamingStatement(statement);
+  }
+
+  /**
+   * Statements wait only behind those that have the same limits, so a stalled gateway holds up no
+   * plain SQL, and large statements no small one.
+   */
+  AdmissionLine lineFor(Statement statement) {
+    return lines.computeIfAbsent(
+        List.of(statement.callsModels(), Reserves.of(statement)), _ -> new AdmissionLine());
   }
 
   long nextId() {

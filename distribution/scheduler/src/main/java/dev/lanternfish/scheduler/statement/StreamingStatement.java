@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.plan.ModelCall;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.SqlException;
@@ -105,9 +107,9 @@ final class StreamingStatement implements Execution {
       return tried;
     }
     queued = true;
-    Scheduler scheduler = statement.scheduler;
+    
     try (AdmissionLine.Place place =
-        (statement.callsModels() ? scheduler.callingLine : scheduler.plainLine).join()) {
+        statement.scheduler.lineFor(statement).join()) {
       CompletableFuture.anyOf(place.reached(), cancelled).join();
       for (long millis = FIRST_PAUSE_MILLIS;
           ;
@@ -199,12 +201,26 @@ final class StreamingStatement implements Execution {
     return new ExecutionStats(
         queued,
         statement.waitingFor(Optional.empty(), queued),
-        finished ? 1 : Math.min(0.99, tally.processedRows() / Math.max(1.0, statement.splitRows())),
+        finished ? 1 : Math.min(0.99, progress(tally)),
         writes ? tally.writtenRows() : returnedRows,
         current == null || cancelled.isDone() ? 0 : tally.bufferedBytes() + current.resultBytes(),
         tally.rowsByNode(),
         statement.callsBySite(),
         tally.failedRows());
+  }
+
+  /** Calls above an exchange may have hardly begun when the scans end, so they are counted too. */
+  private double progress(Tally tally) {
+    double scanned = tally.processedRows() / Math.max(1.0, statement.splitRows());
+    if (statement.plan.fragments().stream()
+        .noneMatch(fragment -> fragment.has(ModelCall.class) && fragment.scan().isEmpty())) {
+      return scanned;
+    }
+    long asked =
+        statement.callsBySite().values().stream()
+            .mapToLong(site -> site.calls() - site.retries() - site.hedges() + site.cacheHits())
+            .sum();
+    return Math.min(scanned, asked / Math.max(1.0, statement.plan.estimatedCalls()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
+import dev.lanternfish.exec.memory.Reserve;
+
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -97,7 +99,7 @@ public final class Rehearsal {
             Partitioning.GATHER);
     TaskSpec task =
         new TaskSpec(fragment, new TaskSpec.Size(1, 1, 1, 0), List.of(), List.of(), null);
-    Json.read(Json.write(new Assignment(0, STATEMENT, false, 0, List.of(task))), Assignment.class);
+    Json.read(Json.write(new Assignment(0, STATEMENT, false, Reserve.NONE, 0, List.of(task))), Assignment.class);
 
     PageProcessor processor = Transform.of(filter).compile(STATEMENT);
     long kept = 0;

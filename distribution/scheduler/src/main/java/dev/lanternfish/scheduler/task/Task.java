@@ -65,7 +65,7 @@ final class Task {
     this.site = site;
     Assignment assignment = site.assignment();
     TaskMemory memory =
-        site.node().memory().account(assignment.statement().id(), assignment.calling());
+        site.node().memory().account(assignment.statement().id(), assignment.calling(), assignment.reserve());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
     piece = spec.piece() == null ? null : new PieceEdges(spec, spec.piece(), site, edges);

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.exec.memory.Reserve;
+
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,8 +131,7 @@ class SchedulerTest {
             List.of(
                 new Fragment(0, onWorkers, Fragment.Placement.WORKERS, Partitioning.GATHER),
                 new Fragment(1, root, Fragment.Placement.COORDINATOR, Partitioning.GATHER)),
-            List.of(),
-            Set.of()),
+            List.of(), Set.of(), 0),
         new StatementContext(
             UUID.randomUUID().toString(),
             "coordinator",
@@ -296,9 +297,18 @@ class SchedulerTest {
   }
 
   @Test
+  void aSmallStatementHasRoomBesideAnyLargeOnes() {
+    TestNode worker = addWorker();
+    try (TaskMemory large = worker.memory.account("large", false)) {
+      large.tryAdmit(worker.memory.capacity());
+      assertAllRows(read(start(numbers, root -> root), TYPES));
+    }
+  }
+
+  @Test
   void statementsQueueForMemoryAndCanBeCancelledThere() {
     TestNode worker = addWorker();
-    try (TaskMemory other = worker.memory.account("other", false)) {
+    try (TaskMemory other = worker.memory.account("other", false, Reserve.SMALL)) {
       other.tryAdmit(worker.memory.capacity());
       Execution first = start(numbers, root -> root);
       Execution second = start(numbers, root -> root);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task is admitted with the minimum that all its operators need to make progress. Anything
  * more is granted only if it is free now, and an operator that is refused spills or pushes back.
+  * Each {@link Reserve} lies beyond those limits.
  * Only a parked scan ever waits for memory, and {@link TaskMemory#tryReclaim} bounds that wait.
  */
 public final class MemoryPool {
@@ -26,11 +27,14 @@ public final class MemoryPool {
 
   private static final Duration LATELY = Duration.ofSeconds(5);
 
-  private final long capacity;
+  record Holder(String statement, boolean calling, Reserve reserve) {}
+
+ private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
   private final SpillSpace disk = new SpillSpace();
   private long usedBytes;
   private long callingBytes;
+ private final long[] bytesByReserve = new long[Reserve.values().length];
   private long refusedNanos = System.nanoTime() - LATELY.toNanos();
   private @Nullable Reservation overdraft;
 
@@ -43,8 +47,16 @@ public final class MemoryPool {
    *
    * @param calling whether the task's statement calls models
    */
+  public TaskMemory account(String statement, boolean calling, Reserve reserve) {
+    return account(new Holder(statement, calling, reserve));
+  }
+
   public TaskMemory account(String statement, boolean calling) {
-    return new TaskMemory(this, statement, calling);
+    return account(statement, calling, Reserve.NONE);
+  }
+
+  TaskMemory account(Holder holder) {
+    return new TaskMemory(this, holder);
   }
 
   SpillSpace disk() {
@@ -64,22 +76,38 @@ public final class MemoryPool {
   }
 
   /** Whether a task may have more than its minimum, such as more drivers. */
-  public synchronized boolean hasRoomToSpare(String statement, boolean calling, long bytes) {
-    return usedBytes + bytes <= capacity * GROWTH_SHARE
-        && usedBytes(statement) + bytes <= capacity * STATEMENT_SHARE
-        && (!calling || callingBytes + bytes <= capacity * CALLING_GROWTH_SHARE);
+  synchronized boolean hasRoomToSpare(Holder holder, long bytes) {
+    return fitsReserve(holder.reserve, bytes)
+        || (usedBytes + bytes <= capacity * GROWTH_SHARE
+            && usedBytes(holder.statement) + bytes <= capacity * STATEMENT_SHARE
+            && (!holder.calling || callingBytes + bytes <= capacity * CALLING_GROWTH_SHARE));
   }
 
-  /** A statement that has the node to itself is always admitted: it has nothing to wait for. */
-  synchronized boolean tryAdmit(String statement, boolean calling, long bytes) {
+  private boolean fitsReserve(Reserve reserve, long bytes) {
+    return reserve != Reserve.NONE
+        && bytesByReserve[reserve.ordinal()] + bytes <= capacity * reserve.share;
+  }
+
+  /**
+   * A statement that has the node, or its reserve, to itself is always admitted: it has nothing to
+   * wait for.
+   */
+  synchronized boolean tryAdmit(Holder holder, long bytes) {
+    long own = usedBytes(holder.statement);
     boolean fits =
         usedBytes + bytes <= capacity
-            && (!calling || callingBytes + bytes <= capacity * CALLING_SHARE);
-    if (!fits && usedBytes > usedBytes(statement)) {
+            && (!holder.calling || callingBytes + bytes <= capacity * CALLING_SHARE);
+    // A job adds pieces for as long as it is let, so only its first is spared the limits.
+    boolean alone =
+        holder.reserve == Reserve.JOB
+            ? bytesByReserve[Reserve.JOB.ordinal()] == 0
+            : usedBytes <= own
+                || (holder.reserve != Reserve.NONE && bytesByReserve[holder.reserve.ordinal()] <= own);
+    if (!fits && !alone && !fitsReserve(holder.reserve, bytes)) {
       refusedNanos = System.nanoTime();
       return false;
     }
-    add(statement, calling, bytes);
+    add(holder, bytes);
     return true;
   }
 
@@ -95,12 +123,13 @@ public final class MemoryPool {
     return true;
   }
 
-  synchronized void add(String statement, boolean calling, long bytes) {
+  synchronized void add(Holder holder, long bytes) {
     if (bytes == 0) {
       return;
     }
     usedBytes += bytes;
-    callingBytes += calling ? bytes : 0;
-    bytesByStatement.merge(statement, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    callingBytes += holder.calling ? bytes : 0;
+ bytesByReserve[holder.reserve.ordinal()] += bytes;
+    bytesByStatement.merge(holder.statement, bytes, (held, more) -> held + more == 0 ? null : held + more);
   }
 }

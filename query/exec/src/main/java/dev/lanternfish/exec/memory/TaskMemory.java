@@ -5,22 +5,20 @@ import java.util.Optional;
 /** One task's part of a {@link MemoryPool}. Any thread may use it. */
 public final class TaskMemory implements AutoCloseable {
   private final MemoryPool pool;
-  private final String statement;
-  private final boolean calling;
+  private final MemoryPool.Holder holder;
   // Guarded by the pool.
   private long bytes;
   private boolean closed;
 
-  TaskMemory(MemoryPool pool, String statement, boolean calling) {
+  TaskMemory(MemoryPool pool, MemoryPool.Holder holder) {
     this.pool = pool;
-    this.statement = statement;
-    this.calling = calling;
+    this.holder = holder;
   }
 
   /** Sets aside the sum of the minimums that this task's reservations will be given. */
   public boolean tryAdmit(long minimumBytes) {
     synchronized (pool) {
-      if (closed || !pool.tryAdmit(statement, calling, minimumBytes)) {
+      if (closed || !pool.tryAdmit(holder, minimumBytes)) {
         return false;
       }
       bytes += minimumBytes;
@@ -30,7 +28,7 @@ public final class TaskMemory implements AutoCloseable {
 
   /** An account for work that this task starts and ends, whose minimums it was admitted with. */
   public TaskMemory forSubtask(long minimumBytes) {
-    TaskMemory subtask = pool.account(statement, calling);
+    TaskMemory subtask = pool.account(holder);
     subtask.add(minimumBytes);
     return subtask;
   }
@@ -69,7 +67,7 @@ public final class TaskMemory implements AutoCloseable {
   }
 
   public boolean hasRoomToSpare(long more) {
-    return pool.hasRoomToSpare(statement, calling, more);
+    return pool.hasRoomToSpare(holder, more);
   }
 
   public long poolBytes() {
@@ -84,11 +82,11 @@ public final class TaskMemory implements AutoCloseable {
 
   /** Counts bytes that go to the node's disk, which has so many free, or fails with 53100. */
   public void spill(long more, long freeBytes) {
-    pool.disk().take(statement, more, freeBytes);
+    pool.disk().take(holder.statement(), more, freeBytes);
   }
 
   public void unspill(long fewer) {
-    pool.disk().giveBack(statement, fewer);
+    pool.disk().giveBack(holder.statement(), fewer);
   }
 
   boolean tryGrow(long more) {
@@ -105,7 +103,7 @@ public final class TaskMemory implements AutoCloseable {
     synchronized (pool) {
       if (!closed) {
         bytes += more;
-        pool.add(statement, calling, more);
+        pool.add(holder, more);
       }
     }
   }

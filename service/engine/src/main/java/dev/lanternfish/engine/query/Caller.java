@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.catalog.Principal;
+
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
@@ -28,6 +30,11 @@ public interface Caller extends Submitter {
   Instant now();
 
   Work work();
+
+  @Override
+  default boolean isAdministrator() {
+    return Principal.of(definitions(), user()).administrator();
+  }
 
   /** Where roles, grants and models are read: the newest, whatever snapshot the tables have. */
   Draft definitions();

@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
+import java.util.LongSummaryStatistics;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -87,7 +89,11 @@ record Rig(TestCluster cluster) {
 
   /** The largest figure that any worker reports. */
   long workerMetric(String name) throws IOException {
-    long largest = 0;
+ return workerMetrics(name).getMax();
+ }
+
+ LongSummaryStatistics workerMetrics(String name) throws IOException {
+ LongSummaryStatistics figures = new LongSummaryStatistics();
     for (LocalNode worker : workers()) {
       URI metrics = URI.create("http://127.0.0.1:%d/metrics".formatted(worker.status().httpPort()));
       try (InputStream in = metrics.toURL().openStream()) {
@@ -97,11 +103,10 @@ record Rig(TestCluster cluster) {
                 .filter(each -> each.startsWith(name))
                 .findFirst()
                 .orElseThrow();
-        largest =
-            Math.max(largest, (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))));
+        figures.accept((long) Double.parseDouble(line.substring(line.lastIndexOf(' '))));
       }
     }
-    return largest;
+    return figures;
   }
 
   static void signal(String name, LocalNode node) throws IOException, InterruptedException {

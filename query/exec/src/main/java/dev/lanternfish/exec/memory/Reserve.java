@@ -1,0 +1,20 @@
+package dev.lanternfish.exec.memory;
+
+/**
+ * A share of the pool that one kind of statement can always have, however much the others hold.
+ * Beyond it, they compete like the rest.
+ */
+public enum Reserve {
+  /** Large queries, and cursors, which may lie idle. */
+  NONE(0),
+  SMALL(0.1),
+  JOB(0.15),
+  /** An administrator's small statements, which find and end the others. */
+  ADMINISTRATOR(0.05);
+
+  final double share;
+
+  Reserve(double share) {
+    this.share = share;
+  }
+}
