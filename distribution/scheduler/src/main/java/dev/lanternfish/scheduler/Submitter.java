@@ -13,6 +13,11 @@ public interface Submitter {
     return false;
   }
 
+  /** The share of a plan's answers that may become NULL. */
+  default double maxFailureRate() {
+    return 1;
+  }
+
   /** Where a job records its finished pieces. */
   default Optional<PieceLog> pieces() {
     return Optional.empty();

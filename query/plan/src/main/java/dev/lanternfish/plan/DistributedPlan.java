@@ -14,7 +14,10 @@ import java.util.Set;
  * @param estimatedCalls the requests expected at the gateways if no answer is stored
  */
 public record DistributedPlan(
-    List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites, long estimatedCalls) {
+    List<Fragment> fragments,
+    List<CallSite> callSites,
+    Set<Integer> limitedSites,
+    long estimatedCalls) {
   /** Whether several RemoteSources read a fragment. */
   public boolean isShared(Fragment fragment) {
     return fragments.stream()

@@ -126,7 +126,7 @@ public final class Planner {
             fragments,
             sites.stream().map(SiteEstimate::site).toList(),
             limitedSites(rel, readInPart),
- Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()));
+            Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()));
     return new PlannedQuery(
         plan,
         new PlanText(plan, annotations, context.timeZone()),

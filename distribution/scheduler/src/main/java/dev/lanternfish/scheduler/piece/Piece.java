@@ -22,4 +22,5 @@ public record Piece(
     List<byte[]> pages,
     List<Long> rowsByNode,
     long writtenRows,
+    long answers,
     Map<Answer.Reason, Long> failedRows) {}

@@ -1,8 +1,7 @@
 package dev.lanternfish.scheduler.protocol;
 
-import dev.lanternfish.exec.memory.Reserve;
-
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.exec.memory.Reserve;
 import java.util.List;
 
 /**
@@ -13,4 +12,9 @@ import java.util.List;
  * @param slack how many rows more than are wanted a model predicate may have undecided
  */
 public record Assignment(
-    long id, StatementContext statement, boolean calling, Reserve reserve, long slack, List<TaskSpec> tasks) {}
+    long id,
+    StatementContext statement,
+    boolean calling,
+    Reserve reserve,
+    long slack,
+    List<TaskSpec> tasks) {}

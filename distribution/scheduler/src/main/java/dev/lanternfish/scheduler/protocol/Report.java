@@ -34,6 +34,7 @@ public record Report(
       long processedRows,
       long waitingRows,
       long writtenRows,
+      long answers,
       Map<Answer.Reason, Long> failedRows,
       boolean exhausted,
       boolean waitsForQuota,

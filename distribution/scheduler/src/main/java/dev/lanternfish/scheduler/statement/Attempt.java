@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.exec.exchange.PageQueue;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
@@ -39,6 +40,7 @@ final class Attempt {
   final CompletableFuture<Failure> failure = new CompletableFuture<>();
 
   private final Statement statement;
+  private final Reserve reserve;
   private final List<Stage> stages;
   private final TaskMemory resultMemory;
   private final RootTies ties;
@@ -50,10 +52,12 @@ final class Attempt {
   private volatile boolean started;
   private boolean stopped;
 
-  Attempt(Statement statement, List<Stage> stages) {
+  Attempt(Statement statement, Reserve reserve, List<Stage> stages) {
     this.statement = statement;
+    this.reserve = reserve;
     this.stages = stages;
-    resultMemory = statement.node.memory().account(statement.context.id(), statement.callsModels(), Reserves.of(statement));
+    resultMemory =
+        statement.node.memory().account(statement.context.id(), statement.callsModels(), reserve);
     result = new PageQueue(resultMemory.reserve(), RESULT_BYTES, 1);
     ties = new RootTies(statement.rows, result, statement.demand, statement.history);
   }
@@ -104,6 +108,7 @@ final class Attempt {
             node ->
                 new Placement(
                     statement,
+                    reserve,
                     this::nextSplit,
                     node,
                     stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
@@ -181,7 +186,7 @@ final class Attempt {
 
   private void addTask(ElasticStage stage, Peer node) {
     Placement placement =
-        new Placement(statement, this::nextSplit, node, List.of(stage.anotherTask()));
+        new Placement(statement, reserve, this::nextSplit, node, List.of(stage.anotherTask()));
     stage.adding(placement);
     prepare(placement, this::blameOrFail)
         .thenAcceptAsync(

@@ -26,9 +26,9 @@ final class Layout {
   private static final long ROWS_PER_CALLING_TASK = 2_000_000;
 
   private static final long ROWS_PER_READER = 250_000;
- private static final long ROWS_PER_MERGING_READER = 1_000_000;
+  private static final long ROWS_PER_MERGING_READER = 1_000_000;
 
- /** For work whose size is unknown, or which a few splits may multiply. */
+  /** For work whose size is unknown, or which a few splits may multiply. */
   private static final int MODEST_PARALLELISM = 4;
 
   /** Calls are far slower than a scan, and each open split holds memory while it waits. */
@@ -144,7 +144,9 @@ final class Layout {
     long busy = Math.max(new Breadth(fragment).tasks(), planRows / ROWS_PER_CALLING_TASK);
     int least = fragment.has(ModelCall.class) ? (int) busy : MODEST_PARALLELISM;
     return Math.clamp(
-        Math.min(busy, sharesOutInput ? Math.max(least, readers(fragment)) : splits), 1, workers.size());
+        Math.min(busy, sharesOutInput ? Math.max(least, readers(fragment)) : splits),
+        1,
+        workers.size());
   }
 
   /** Each reader of an exchange needs a link from each sender, so few rows get few readers. */

@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -49,6 +50,7 @@ final class PieceStage {
   final List<OpenPiece> open = new ArrayList<>();
 
   private final Statement statement;
+  private final Reserve reserve;
   private final Breadth breadth;
   private final boolean calls;
   private final boolean readsAhead;
@@ -58,8 +60,14 @@ final class PieceStage {
   /**
    * @param folder where its pieces stage their rows, or null if they are the result
    */
-  PieceStage(Statement statement, StageInput input, Coverage coverage, @Nullable String folder) {
+  PieceStage(
+      Statement statement,
+      Reserve reserve,
+      StageInput input,
+      Coverage coverage,
+      @Nullable String folder) {
     this.statement = statement;
+    this.reserve = reserve;
     this.input = input;
     this.coverage = coverage;
     this.folder = folder;
@@ -142,6 +150,7 @@ final class PieceStage {
         new OpenPiece(
             new Placement(
                 statement,
+                reserve,
                 splits,
                 node,
                 List.of(new TaskSpec(input.fragment, size, List.of(), List.of(), spec))),

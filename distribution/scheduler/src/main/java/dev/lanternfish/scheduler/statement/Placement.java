@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Failure;
@@ -28,13 +29,15 @@ final class Placement {
   final List<TaskSpec> tasks;
 
   private final Statement statement;
+  private final Reserve reserve;
   private final Splits splits;
   private final CompletableFuture<Report> ended = new CompletableFuture<>();
   private volatile Report report = Report.NOTHING_YET;
 
-  Placement(Statement statement, Splits splits, Peer node, List<TaskSpec> tasks) {
+  Placement(Statement statement, Reserve reserve, Splits splits, Peer node, List<TaskSpec> tasks) {
     this.id = statement.scheduler.nextId();
     this.statement = statement;
+    this.reserve = reserve;
     this.splits = splits;
     this.node = node;
     this.tasks = tasks;
@@ -48,7 +51,12 @@ final class Placement {
   CompletableFuture<Boolean> prepare(RootTies ties) {
     Assignment assignment =
         new Assignment(
-            id, statement.context, statement.callsModels(), Reserves.of(statement), statement.limitSlack / 2, tasks);
+            id,
+            statement.context,
+            statement.callsModels(),
+            reserve,
+            statement.limitSlack / 2,
+            tasks);
     return isLocal()
         ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
         : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);

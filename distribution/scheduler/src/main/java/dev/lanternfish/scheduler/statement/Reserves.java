@@ -7,9 +7,10 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.Window;
+import dev.lanternfish.scheduler.Submitter;
 import java.util.stream.Stream;
 
-/** Decides which {@link Reserve} of memory a statement may draw on. */
+/** Decides which {@link Reserve} of memory a statement may draw on, once it is opened. */
 final class Reserves {
   private static final long FEW_CALLS = 2000;
   private static final long FEW_SCANNED_ROWS = 2_000_000;
@@ -19,14 +20,14 @@ final class Reserves {
 
   private Reserves() {}
 
-  static Reserve of(Statement statement) {
+  static Reserve of(Statement statement, Submitter submitter) {
     if (statement.context.job()) {
       return Reserve.JOB;
     }
     if (!isSmall(statement)) {
       return Reserve.NONE;
     }
-    return statement.byAdministrator ? Reserve.ADMINISTRATOR : Reserve.SMALL;
+    return submitter.isAdministrator() ? Reserve.ADMINISTRATOR : Reserve.SMALL;
   }
 
   private static boolean isSmall(Statement statement) {
@@ -41,8 +42,7 @@ final class Reserves {
         limited
             && Stream.of(Aggregate.class, Sort.class, TopK.class, Window.class, Join.class)
                 .noneMatch(statement::has);
-    boolean mayIdle =
-        statement.isPaced() && !limited && statement.splitRows() > FEW_RESULT_ROWS;
+    boolean mayIdle = statement.isPaced() && !limited && statement.splitRows() > FEW_RESULT_ROWS;
     return !mayIdle
         && statement.plan.estimatedCalls() <= FEW_CALLS
         && (stopsEarly || statement.splitRows() <= FEW_SCANNED_ROWS);

@@ -1,10 +1,9 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.List;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.DistributedPlan;
@@ -15,6 +14,7 @@ import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.task.TaskHost;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +28,7 @@ public final class Scheduler implements StatementRunner {
 
   private final Map<List<Object>, AdmissionLine> lines = new ConcurrentHashMap<>();
 
-/** Counting from a random start keeps the ids of different coordinators and lives apart. */
+  /** Counting from a random start keeps the ids of different coordinators and lives apart. */
   private final AtomicLong ids = new AtomicLong(new SecureRandom().nextLong());
 
   public Scheduler(TaskHost host) {
@@ -51,21 +51,22 @@ public final class Scheduler implements StatementRunner {
   public Execution start(
       DistributedPlan plan, StatementContext context, CoordinatorRows rows, Submitter submitter) {
     Statement statement = new Statement(this, plan, context, rows, submitter);
+
     if (submitter.pieces().isPresent() && !StagedStatement.stopsCallsEarly(plan)) {
-      return new StagedStatement(statement, submitter.pieces().get());
+      return new StagedStatement(statement, submitter, submitter.pieces().get());
     }
     return StagedStatement.isOneStage(plan)
-        ? new StagedStatement(statement, null)
-        : new StreamingStatement(statement);
+        ? new StagedStatement(statement, submitter, null)
+        : new StreamingStatement(statement, submitter);
   }
 
   /**
    * Statements wait only behind those that have the same limits, so a stalled gateway holds up no
    * plain SQL, and large statements no small one.
    */
-  AdmissionLine lineFor(Statement statement) {
+  AdmissionLine lineFor(Statement statement, Reserve reserve) {
     return lines.computeIfAbsent(
-        List.of(statement.callsModels(), Reserves.of(statement)), _ -> new AdmissionLine());
+        List.of(statement.callsModels(), reserve), _ -> new AdmissionLine());
   }
 
   long nextId() {

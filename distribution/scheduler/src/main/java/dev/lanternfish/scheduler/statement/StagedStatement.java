@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
@@ -21,6 +22,7 @@ import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
@@ -68,6 +70,8 @@ final class StagedStatement implements Execution {
   private static final int CALLING_WEIGHT = 50;
 
   private final Statement statement;
+  private final Submitter submitter;
+  private final FailureLimit failures;
   private final @Nullable PieceLog log;
 
   /** Those whose rows are the result: the root, or what it merely passes on. */
@@ -82,12 +86,15 @@ final class StagedStatement implements Execution {
   private @Nullable Recorder recorder;
   private volatile @Nullable Iterator<byte[]> result;
   private int buckets;
+  private Reserve reserve = Reserve.NONE;
   private long lastServedNanos = System.nanoTime();
   private @Nullable String storeFailure;
   private boolean refused;
 
-  StagedStatement(Statement statement, @Nullable PieceLog log) {
+  StagedStatement(Statement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
+    this.submitter = submitter;
+    this.failures = new FailureLimit(submitter.maxFailureRate());
     this.log = log;
     List<Fragment> all = statement.plan.fragments();
     if (statement.plan.root().root() instanceof RemoteSource source
@@ -159,6 +166,7 @@ final class StagedStatement implements Execution {
   private Iterator<byte[]> run() {
     statement.checkCancelled();
     statement.open();
+    reserve = Reserves.of(statement, submitter);
     buckets =
         Integer.highestOneBit(
             Math.clamp(statement.splitRows() / BUCKET_ROWS, LEAST_BUCKETS, MOST_BUCKETS));
@@ -167,9 +175,13 @@ final class StagedStatement implements Execution {
       recorder = started;
     }
     while (!advance()) {
+      if (failures.isSet()) {
+        failures.checkSoFar(statement, tally());
+      }
       var _ = Uninterruptibles.tryAcquireUninterruptibly(news, Duration.ofMillis(TICK_MILLIS));
       news.drainPermits();
     }
+    failures.checkAtEnd(tally());
     close();
     synchronized (this) {
       return lastFragments.stream()
@@ -231,6 +243,7 @@ final class StagedStatement implements Execution {
     }
     return new PieceStage(
         statement,
+        reserve,
         input,
         coverage,
         lastFragments.contains(fragment.id()) ? null : requireNonNull(log).folder());
@@ -329,6 +342,7 @@ final class StagedStatement implements Execution {
             task.pages(),
             task.rowsByNode(),
             task.writtenRows(),
+            task.answers(),
             task.failedRows());
     stage.coverage.finish(piece);
     storeFailure = null;
@@ -377,9 +391,19 @@ final class StagedStatement implements Execution {
     statement.cancelled.complete(reason);
   }
 
+  private synchronized Tally tally() {
+    Tally tally = new Tally(statement.plan);
+    stages.forEach(
+        (id, stage) -> {
+          stage.coverage.finished().forEach(piece -> tally.add(id, piece));
+          stage.open.forEach(piece -> tally.add(piece.placement.report()));
+        });
+    return tally;
+  }
+
   @Override
   public synchronized ExecutionStats stats() {
-    Tally tally = new Tally(statement.plan);
+    Tally tally = tally();
     double progress = 0;
     double weights = 0;
     for (Fragment fragment : fragments) {
@@ -387,8 +411,6 @@ final class StagedStatement implements Execution {
       weights += weight;
       if (stages.get(fragment.id()) instanceof PieceStage stage) {
         progress += weight * stage.progress();
-        stage.coverage.finished().forEach(piece -> tally.add(fragment.id(), piece));
-        stage.open.forEach(piece -> tally.add(piece.placement.report()));
       }
     }
     boolean queued = refused && openPieces().allMatch(piece -> piece.report().isEmpty());

@@ -41,8 +41,6 @@ final class Statement {
   final StatementContext context;
   final CoordinatorRows rows;
   final Workers workers;
- final boolean byAdministrator;
- private final Submitter submitter;
   final LimitHistory history;
 
   /** Replaced, if at all, before the first attempt. */
@@ -57,7 +55,7 @@ final class Statement {
   /** Completes when it ends, however it does. */
   final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
 
-  
+  private final Submitter submitter;
   private final Map<Integer, List<Split>> splits = new HashMap<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
   private volatile @Nullable StatementCalls calls;
@@ -70,7 +68,6 @@ final class Statement {
       CoordinatorRows rows,
       Submitter submitter) {
     this.submitter = submitter;
- this.byAdministrator = submitter.isAdministrator();
     this.scheduler = scheduler;
     this.node = scheduler.host.node();
     this.plan = plan;

@@ -1,16 +1,17 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.plan.ModelCall;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.Demand;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.Failure;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
@@ -33,6 +34,8 @@ final class StreamingStatement implements Execution {
   private static final long LAST_REPORTS_MILLIS = 1000;
 
   private final Statement statement;
+  private final Submitter submitter;
+  private final FailureLimit failures;
   private final CompletableFuture<SqlException> cancelled;
   private final boolean writes;
 
@@ -46,11 +49,14 @@ final class StreamingStatement implements Execution {
   private volatile long returnedRows;
 
   private boolean opened;
+  private Reserve reserve = Reserve.NONE;
   private int losses;
   private long callsAtLastLoss;
 
-  StreamingStatement(Statement statement) {
+  StreamingStatement(Statement statement, Submitter submitter) {
     this.statement = statement;
+    this.submitter = submitter;
+    this.failures = new FailureLimit(submitter.maxFailureRate());
     this.cancelled = statement.cancelled;
     this.writes = statement.has(TableWrite.class);
   }
@@ -73,6 +79,9 @@ final class StreamingStatement implements Execution {
         CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
         Page page = current.result.poll();
         statement.checkCancelled();
+        if (failures.isSet()) {
+          failures.checkSoFar(statement, tally());
+        }
         if (current.failure.isDone()) {
           recover(current);
         } else if (page != null && !writes) {
@@ -84,6 +93,7 @@ final class StreamingStatement implements Execution {
         } else if (current.result.isDrained()) {
           current.stop();
           current.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS).join();
+          failures.checkAtEnd(tally());
           finished = true;
           close();
         }
@@ -101,15 +111,15 @@ final class StreamingStatement implements Execution {
     if (!opened) {
       opened = true;
       statement.open();
+      reserve = Reserves.of(statement, submitter);
     }
     Attempt tried = tryAttempt();
     if (tried != null) {
       return tried;
     }
     queued = true;
-    
-    try (AdmissionLine.Place place =
-        statement.scheduler.lineFor(statement).join()) {
+
+    try (AdmissionLine.Place place = statement.scheduler.lineFor(statement, reserve).join()) {
       CompletableFuture.anyOf(place.reached(), cancelled).join();
       for (long millis = FIRST_PAUSE_MILLIS;
           ;
@@ -128,7 +138,7 @@ final class StreamingStatement implements Execution {
   /** Null if some node had no room. */
   private @Nullable Attempt tryAttempt() {
     statement.checkCancelled();
-    Attempt tried = new Attempt(statement, Layout.of(statement, awaitWorkers()));
+    Attempt tried = new Attempt(statement, reserve, Layout.of(statement, awaitWorkers()));
     if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
       return null;
     }
@@ -194,10 +204,7 @@ final class StreamingStatement implements Execution {
   @Override
   public ExecutionStats stats() {
     Attempt current = attempt;
-    Tally tally = new Tally(statement.plan);
-    if (current != null) {
-      current.reports().forEach(tally::add);
-    }
+    Tally tally = tally();
     return new ExecutionStats(
         queued,
         statement.waitingFor(Optional.empty(), queued),
@@ -207,6 +214,14 @@ final class StreamingStatement implements Execution {
         tally.rowsByNode(),
         statement.callsBySite(),
         tally.failedRows());
+  }
+
+  private Tally tally() {
+    Tally tally = new Tally(statement.plan);
+    if (attempt instanceof Attempt current) {
+      current.reports().forEach(tally::add);
+    }
+    return tally;
   }
 
   /** Calls above an exchange may have hardly begun when the scans end, so they are counted too. */

@@ -16,6 +16,7 @@ final class Tally {
   private long bufferedBytes;
   private long processedRows;
   private long writtenRows;
+  private long answers;
 
   Tally(DistributedPlan plan) {
     rowsByNode =
@@ -28,11 +29,13 @@ final class Tally {
     bufferedBytes += report.bufferedBytes();
     for (Report.Task task : report.tasks()) {
       processedRows += task.processedRows();
+      answers += task.answers();
       add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
     }
   }
 
   void add(int fragment, Piece piece) {
+    answers += piece.answers();
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
 
@@ -50,6 +53,10 @@ final class Tally {
 
   long processedRows() {
     return processedRows;
+  }
+
+  long answers() {
+    return answers;
   }
 
   long writtenRows() {

@@ -1,7 +1,5 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.exec.memory.Reserve;
-
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -9,6 +7,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.expr.Functions;
@@ -99,7 +98,9 @@ public final class Rehearsal {
             Partitioning.GATHER);
     TaskSpec task =
         new TaskSpec(fragment, new TaskSpec.Size(1, 1, 1, 0), List.of(), List.of(), null);
-    Json.read(Json.write(new Assignment(0, STATEMENT, false, Reserve.NONE, 0, List.of(task))), Assignment.class);
+    Json.read(
+        Json.write(new Assignment(0, STATEMENT, false, Reserve.NONE, 0, List.of(task))),
+        Assignment.class);
 
     PageProcessor processor = Transform.of(filter).compile(STATEMENT);
     long kept = 0;

@@ -65,7 +65,9 @@ final class Task {
     this.site = site;
     Assignment assignment = site.assignment();
     TaskMemory memory =
-        site.node().memory().account(assignment.statement().id(), assignment.calling(), assignment.reserve());
+        site.node()
+            .memory()
+            .account(assignment.statement().id(), assignment.calling(), assignment.reserve());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
     piece = spec.piece() == null ? null : new PieceEdges(spec, spec.piece(), site, edges);
@@ -209,6 +211,7 @@ final class Task {
         (long) (edges.scannedRows.sum() * decided),
         (long) Math.ceil(read * (1 - decided)),
         edges.writtenRows.sum(),
+        counters.answers(),
         counters.failedRows(),
         readAhead().map(ahead -> ahead.exhausted().isDone()).orElse(false),
         callers.stream().anyMatch(caller -> caller.queueMillis() > QUOTA_QUEUE_MILLIS),

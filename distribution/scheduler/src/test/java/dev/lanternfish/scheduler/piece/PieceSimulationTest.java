@@ -219,6 +219,7 @@ class PieceSimulationTest {
                 List.of(),
                 List.of(),
                 0,
+                0,
                 Map.of());
         coverage.finish(piece);
         unrecorded.add(piece);

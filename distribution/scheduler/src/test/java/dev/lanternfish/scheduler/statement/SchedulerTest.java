@@ -1,7 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.exec.memory.Reserve;
-
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +14,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -131,7 +130,9 @@ class SchedulerTest {
             List.of(
                 new Fragment(0, onWorkers, Fragment.Placement.WORKERS, Partitioning.GATHER),
                 new Fragment(1, root, Fragment.Placement.COORDINATOR, Partitioning.GATHER)),
-            List.of(), Set.of(), 0),
+            List.of(),
+            Set.of(),
+            0),
         new StatementContext(
             UUID.randomUUID().toString(),
             "coordinator",

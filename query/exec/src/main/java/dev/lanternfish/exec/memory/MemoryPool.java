@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task is admitted with the minimum that all its operators need to make progress. Anything
  * more is granted only if it is free now, and an operator that is refused spills or pushes back.
-  * Each {@link Reserve} lies beyond those limits.
- * Only a parked scan ever waits for memory, and {@link TaskMemory#tryReclaim} bounds that wait.
+ * Each {@link Reserve} lies beyond those limits. Only a parked scan ever waits for memory, and
+ * {@link TaskMemory#tryReclaim} bounds that wait.
  */
 public final class MemoryPool {
   /** Growth stops here, which leaves room to admit tasks. */
@@ -29,12 +29,12 @@ public final class MemoryPool {
 
   record Holder(String statement, boolean calling, Reserve reserve) {}
 
- private final long capacity;
+  private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
   private final SpillSpace disk = new SpillSpace();
   private long usedBytes;
   private long callingBytes;
- private final long[] bytesByReserve = new long[Reserve.values().length];
+  private final long[] bytesByReserve = new long[Reserve.values().length];
   private long refusedNanos = System.nanoTime() - LATELY.toNanos();
   private @Nullable Reservation overdraft;
 
@@ -102,7 +102,8 @@ public final class MemoryPool {
         holder.reserve == Reserve.JOB
             ? bytesByReserve[Reserve.JOB.ordinal()] == 0
             : usedBytes <= own
-                || (holder.reserve != Reserve.NONE && bytesByReserve[holder.reserve.ordinal()] <= own);
+                || (holder.reserve != Reserve.NONE
+                    && bytesByReserve[holder.reserve.ordinal()] <= own);
     if (!fits && !alone && !fitsReserve(holder.reserve, bytes)) {
       refusedNanos = System.nanoTime();
       return false;
@@ -129,7 +130,8 @@ public final class MemoryPool {
     }
     usedBytes += bytes;
     callingBytes += holder.calling ? bytes : 0;
- bytesByReserve[holder.reserve.ordinal()] += bytes;
-    bytesByStatement.merge(holder.statement, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    bytesByReserve[holder.reserve.ordinal()] += bytes;
+    bytesByStatement.merge(
+        holder.statement, bytes, (held, more) -> held + more == 0 ? null : held + more);
   }
 }

@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.catalog.Principal;
-
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -30,6 +29,11 @@ public interface Caller extends Submitter {
   Instant now();
 
   Work work();
+
+  @Override
+  default double maxFailureRate() {
+    return settings().maxFailureRate();
+  }
 
   @Override
   default boolean isAdministrator() {

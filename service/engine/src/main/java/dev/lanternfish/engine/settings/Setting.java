@@ -19,6 +19,8 @@ public enum Setting {
   MAX_MODEL_CALLS("max_model_calls", "none", SettingValues.orNone(SettingValues.count())),
   MAX_MODEL_TOKENS("max_model_tokens", "none", SettingValues.orNone(SettingValues.count())),
   MAX_MODEL_COST("max_model_cost", "none", SettingValues.orNone(SettingValues::amount)),
+  MAX_MODEL_FAILURE_RATE(
+      "max_model_failure_rate", "none", SettingValues.orNone(SettingValues::share)),
   STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::duration),
   PROGRESS_INTERVAL("progress_interval", "10s", SettingValues::duration),
   // Nothing takes a lock, so no lock wait can pass this limit.

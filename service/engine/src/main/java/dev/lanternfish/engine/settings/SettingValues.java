@@ -49,6 +49,13 @@ final class SettingValues {
     return BigDecimal.valueOf(Quantities.amount(value)).stripTrailingZeros().toPlainString();
   }
 
+  static String share(String value) {
+    if (Quantities.amount(value) > 1) {
+      throw new IllegalArgumentException("a number from 0 to 1");
+    }
+    return amount(value);
+  }
+
   static String onOff(String value) {
     return switch (Quantities.choice(value, "on", "off", "true", "false", "yes", "no", "1", "0")) {
       case "on", "true", "yes", "1" -> "on";

@@ -21,6 +21,7 @@ public record Settings(Map<Setting, String> values) {
   private static final List<Setting> POLICY_AND_BUDGETS =
       List.of(
           Setting.MODEL_ERROR_POLICY,
+          Setting.MAX_MODEL_FAILURE_RATE,
           Setting.MAX_MODEL_CALLS,
           Setting.MAX_MODEL_TOKENS,
           Setting.MAX_MODEL_COST);
@@ -90,6 +91,10 @@ public record Settings(Map<Setting, String> values) {
             limit(Setting.MAX_MODEL_CALLS).map(Long::valueOf).orElse(unlimited.calls()),
             limit(Setting.MAX_MODEL_TOKENS).map(Long::valueOf).orElse(unlimited.tokens()),
             limit(Setting.MAX_MODEL_COST).map(Double::valueOf).orElse(unlimited.cost())));
+  }
+
+  public double maxFailureRate() {
+    return limit(Setting.MAX_MODEL_FAILURE_RATE).map(Double::valueOf).orElse(1.0);
   }
 
   private Optional<String> limit(Setting setting) {

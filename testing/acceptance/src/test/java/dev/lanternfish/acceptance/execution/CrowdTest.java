@@ -1,6 +1,10 @@
 package dev.lanternfish.acceptance.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -8,17 +12,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.postgresql.PGConnection;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.lanternfish.acceptance.TestCluster;
-import java.sql.Statement;
 
 /** Statements get the workers that they need, and leave room for others. */
 @Timeout(180)
 class CrowdTest {
   private static final String ASSIGNMENTS = "lanternfish_tasks_assignments";
 
- @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(500);
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(500);
   private static final Rig rig = new Rig(cluster);
 
   @BeforeAll
@@ -30,12 +30,9 @@ class CrowdTest {
   @Test
   void oneLargeSplitFeedsEveryWorker() throws Exception {
     try (Sql sql = rig.connectCold()) {
- Rig.eventually().until(() -> rig.workerMetric(ASSIGNMENTS) == 0);
+      Rig.eventually().until(() -> rig.workerMetric(ASSIGNMENTS) == 0);
       Rig.inBackground(() -> sql.rows("SELECT count(ai_summarize(body)) FROM one_split"));
-      Rig.eventually()
-          .until(
-              () ->
-                  rig.workerMetrics(ASSIGNMENTS).getMin() > 0);
+      Rig.eventually().until(() -> rig.workerMetrics(ASSIGNMENTS).getMin() > 0);
       sql.connection().unwrap(PGConnection.class).cancelQuery();
     }
   }
@@ -57,15 +54,19 @@ class CrowdTest {
         Rig.inBackground(() -> sql.rows("SELECT count(ai_summarize(body)) FROM tickets"));
       }
       Rig.eventually()
-          .until(() -> admin.number("SELECT count(*) FROM system.queries WHERE state = 'queued'") > 10);
+          .until(
+              () ->
+                  admin.number("SELECT count(*) FROM system.queries WHERE state = 'queued'") > 10);
 
       Rig.assertOwnAnswers(admin.rows("SELECT id, ai_summarize(body) FROM tickets LIMIT 3"));
       admin.run(
           """
           SUBMIT JOB past AS CREATE TABLE past AS
           SELECT t.id, ai_summarize(t.body) FROM tickets t JOIN one_split s USING (id) WHERE id <= 20""");
-      assertThat(admin.rows("WAIT FOR JOB past")).containsExactly(List.of("past", "committed", "20"));
-      assertThat(admin.number("SELECT count(*) FROM system.queries WHERE state = 'queued'")).isGreaterThan(10);
+      assertThat(admin.rows("WAIT FOR JOB past"))
+          .containsExactly(List.of("past", "committed", "20"));
+      assertThat(admin.number("SELECT count(*) FROM system.queries WHERE state = 'queued'"))
+          .isGreaterThan(10);
     } finally {
       for (Sql sql : crowd) {
         sql.connection().abort(Runnable::run);

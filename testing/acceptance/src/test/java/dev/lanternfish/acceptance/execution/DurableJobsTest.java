@@ -277,4 +277,24 @@ class DurableJobsTest {
 
     assertCommitted("pinned", 40);
   }
+
+  @Test
+  void tooManyFailedRowsFailAStatementUnderTheNullPolicy() throws Exception {
+    String rows =
+        "SELECT ai_summarize(CASE WHEN id % 10 = 0 THEN 'REFUSEDROW ' ELSE '' END || body, model => 'picky') FROM tickets WHERE id <= 100";
+    define("picky", "CREATE");
+    sql.run("SET model_error_policy = 'null'; SET max_model_failure_rate = 0.09");
+    sql.run("SUBMIT JOB picky AS CREATE TABLE picky AS " + rows);
+    for (String failing : List.of(rows, "WAIT FOR JOB picky")) {
+      assertThatThrownBy(() -> sql.run(failing))
+          .hasFieldOrPropertyWithValue("SQLState", "38000")
+          .hasMessageContaining("10 of 100");
+    }
+
+    sql.run("SET max_model_failure_rate = 0.1; RESUME JOB picky");
+    assertThat(sql.rows(rows)).hasSize(100);
+    sql.run("WAIT FOR JOB picky");
+    assertThat(sql.rows("SELECT failure_reasons FROM system.jobs WHERE name = 'picky'"))
+        .containsExactly(List.of("10 refused"));
+  }
 }

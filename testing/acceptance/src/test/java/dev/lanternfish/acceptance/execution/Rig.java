@@ -1,7 +1,5 @@
 package dev.lanternfish.acceptance.execution;
 
-import java.util.LongSummaryStatistics;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -89,11 +88,11 @@ record Rig(TestCluster cluster) {
 
   /** The largest figure that any worker reports. */
   long workerMetric(String name) throws IOException {
- return workerMetrics(name).getMax();
- }
+    return workerMetrics(name).getMax();
+  }
 
- LongSummaryStatistics workerMetrics(String name) throws IOException {
- LongSummaryStatistics figures = new LongSummaryStatistics();
+  LongSummaryStatistics workerMetrics(String name) throws IOException {
+    LongSummaryStatistics figures = new LongSummaryStatistics();
     for (LocalNode worker : workers()) {
       URI metrics = URI.create("http://127.0.0.1:%d/metrics".formatted(worker.status().httpPort()));
       try (InputStream in = metrics.toURL().openStream()) {
