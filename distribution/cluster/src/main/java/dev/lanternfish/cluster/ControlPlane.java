@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.cluster.keeper.Dealer;
+import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.node.NetworkEnvironment;
@@ -40,7 +41,14 @@ public final class ControlPlane implements Cluster, AutoCloseable {
     this.rpc = rpc;
     this.environment = new NetworkEnvironment(rpc);
     Supplier<Quotas> quotas = () -> Quotas.of(catalog.snapshot());
-    this.node = new ControlNode(environment, self, store, quotas, Dealer.DEFAULT, load);
+    this.node =
+        new ControlNode(
+            environment,
+            self,
+            new LedgerLog(environment, store, LedgerLog.DEFAULT_STRIDE),
+            quotas,
+            Dealer.DEFAULT,
+            load);
     node.onChange(this::disconnectDropped);
   }
 

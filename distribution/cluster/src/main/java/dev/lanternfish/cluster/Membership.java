@@ -35,6 +35,14 @@ public interface Membership {
    */
   void onChange(Consumer<Membership> listener);
 
+  /** Whether no keeper has answered for 4 s, so that the others take this node for lost. */
+  default boolean isCutOff() {
+    return false;
+  }
+
+  /** Counts answers that this node has stored, since a gateway with large ones gets more owners. */
+  default void noteAnswers(String gateway, long bytes) {}
+
   default Optional<Member> member(String name) {
     return members().stream().filter(member -> member.name().equals(name)).findAny();
   }

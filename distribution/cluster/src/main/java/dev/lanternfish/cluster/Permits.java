@@ -54,7 +54,8 @@ public interface Permits {
 
     /**
      * The request is known to have reached the gateway's host. The permit cools from now, so each
-     * millisecond of delay in saying so costs 0.1% of requests_per_second.
+     * millisecond of delay in saying so costs 0.1% of requests_per_second. Call it only on word
+     * from that host, never for a connection that died: min_round_trip is credited for that word.
      */
     void delivered();
 

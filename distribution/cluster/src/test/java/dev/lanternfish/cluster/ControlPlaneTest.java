@@ -134,9 +134,9 @@ class ControlPlaneTest {
 
   @Test
   void aLedgerOfANewerFormatIsRefused() {
-    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 2)));
+    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 3)));
     assertThatThrownBy(start("coordinator", Role.COORDINATOR, "secret").cluster.joined()::join)
-        .hasMessageContaining("format 2");
+        .hasMessageContaining("format 3");
   }
 
   private Node start(String name, Role role, String secret) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
+import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,30 +31,46 @@ import org.slf4j.LoggerFactory;
 final class Accountant {
   private static final Logger LOG = LoggerFactory.getLogger(Accountant.class);
 
+  private final String gateway;
   private final long firstLedger;
   private final Backoff backoff;
+  private final Owners choice;
+  private final Lending lending = new Lending();
   private final Map<Peer, Holding> holdings = new HashMap<>();
   private final Map<Peer, Share> shares = new LinkedHashMap<>();
   private final Map<Peer, Amounts> targets = new HashMap<>();
   private Map<Peer, Integer> dealt = Map.of();
+
+  /** The owners' shares of what lost nodes do not hold. */
+  private Map<Peer, Amounts> fair = Map.of();
+
   private List<Peer> owners = List.of();
   private Account written;
+  private int leastOwners;
+  private int lastCalledFor;
 
   /**
-   * @param inheritedLeaseEnd when the last lease that an earlier keeper gave from the account ends
+   * @param oldHoldEnd when the last lease that an earlier keeper gives from the account ends
    */
-  Accountant(Account account, long firstLedger, long inheritedLeaseEnd) {
+  Accountant(String gateway, Account account, long firstLedger, LongSupplier oldHoldEnd) {
+    this.gateway = gateway;
     this.firstLedger = firstLedger;
     this.backoff = new Backoff(account.requestRate());
+    this.leastOwners = account.leastOwners();
     this.written = account;
+    this.choice =
+        new Owners(
+            gateway,
+            account.shares().stream().filter(s -> s.shards() > 0).map(Share::holder).toList());
     for (Share share : account.shares()) {
-      holdings.put(share.holder(), new Holding(firstLedger, inheritedLeaseEnd));
+      holdings.put(share.holder(), new Holding(firstLedger, oldHoldEnd));
     }
     adopt(account);
   }
 
-  static Accountant open(Quota quota, long firstLedger) {
-    return new Accountant(new Account(quota, UNLIMITED, List.of()), firstLedger, NEVER);
+  static Accountant open(String gateway, Quota quota, long firstLedger) {
+    var empty = new Account(quota, UNLIMITED, 0, List.of());
+    return new Accountant(gateway, empty, firstLedger, () -> NEVER);
   }
 
   /** Starts to act on an account, now that it is in the store. */
@@ -77,34 +95,80 @@ final class Accountant {
       return Optional.empty();
     }
     Holding holding = holding(holder);
-    holding.heard(beat, usage, share, now);
+    if (holding.heard(beat, usage, share, now) && !beat.unreachable().contains(gateway)) {
+      choice.sent(now);
+    }
     if (share.granted().isZero()) {
       return Optional.empty();
     }
+    Quota quota = written.quota();
     Amounts target = requireNonNull(targets.get(holder));
-    long granted = share.granted().perSecond();
-    boolean isShort =
-        granted < holding.wanted(Limit.REQUESTS_PER_SECOND, share, target.perSecond(), now);
     double requestRate =
         Doubles.min(
-            isShort ? granted : target.perSecond(),
+            perSecondPace(share, target.perSecond(), now),
             Limit.REQUESTS_PER_MINUTE.perSecond(target.perMinute()),
-            backoff.rate() * share.shards() / Deal.SHARDS);
-    return Optional.of(
+            backoff.rate() * share.parts() / Share.PARTS);
+    int ownParts = share.shards() * Share.PARTS_PER_SHARD;
+    var allowance =
         new Allowance(
             share.granted(),
-            target,
-            holding.lease(target, leaseEnd),
+            holding.reach(target),
             requestRate,
-            Limit.mostPerWrite(written.quota())));
+            Limit.TOKENS_PER_MINUTE.perSecond(target.tokens()),
+            part(Limit.TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
+            backoff.isTrying(),
+            Limit.mostPerWrite(quota),
+            quota.minRoundTrip().toNanos());
+    holding.lease(beat, allowance, leaseEnd);
+    return Optional.of(allowance);
   }
 
-  void reviewRefusals(String gateway) {
-    boolean wasBackingOff = backoff.isActive();
-    Traffic total = Traffic.NONE;
-    for (Peer holder : shares.keySet()) {
-      total = total.plus(holding(holder).takeTraffic());
+  /** One that waits for others' permits to cool must use them nearly as fast as they come. */
+  private double perSecondPace(Share share, long target, long now) {
+    long granted = share.granted().perSecond();
+    if (granted >= holding(share.holder()).wanted(Limit.REQUESTS_PER_SECOND, share, target, now)) {
+      return target;
     }
+    long due = Math.min(target, fair.getOrDefault(share.holder(), share.granted()).perSecond());
+    return Math.max(granted, due * 7 / 8.0);
+  }
+
+  /** Acts on the traffic since the last call, about a second ago. */
+  void review() {
+    Traffic total = Traffic.NONE;
+    long open = 0;
+    List<Lending.Demand> demands = new ArrayList<>();
+    for (Share share : shares.values()) {
+      Holding holding = holding(share.holder());
+      boolean keptWaiting = holding.traffic.keptWaiting();
+      Traffic traffic = holding.traffic.take();
+      total = total.plus(traffic);
+      if (share.shards() > 0 && dealt.getOrDefault(share.holder(), 0) == share.shards()) {
+        open += holding.openRequests();
+        demands.add(new Lending.Demand(share, use(share, traffic), keptWaiting));
+      }
+    }
+    lending.review(demands);
+    reviewRefusals(total);
+    // Owners are added for a load that lasts and has clearly grown, since each step moves shards.
+    int calledFor = Dealer.ownersFor(total, open);
+    if (Math.min(calledFor, lastCalledFor) > leastOwners * 5 / 4) {
+      leastOwners = Math.min(calledFor, lastCalledFor);
+    }
+    lastCalledFor = calledFor;
+  }
+
+  private double use(Share share, Traffic traffic) {
+    Amounts target = requireNonNull(targets.get(share.holder()));
+    return Doubles.max(
+        traffic.sentPerSecond() / Math.max(1, target.perSecond()),
+        60 * traffic.sentPerSecond() / Math.max(1, target.perMinute()),
+        60 * traffic.tokensPerSecond() / Math.max(1, target.tokens()),
+        holding(share.holder()).openRequests() / (double) Math.max(1, target.inFlight()));
+  }
+
+  private void reviewRefusals(Traffic total) {
+    boolean wasBackingOff = backoff.isActive();
     Quota quota = written.quota();
     backoff.review(
         total,
@@ -124,68 +188,84 @@ final class Accountant {
         .allMatch(share -> holding(share.holder()).hasSettled(share, ledger, now));
   }
 
-  void deal(List<Peer> nextOwners) {
-    if (nextOwners.equals(owners)) {
-      return;
+  /** Chooses the owners for the next ledger. */
+  List<Peer> deal(Dealer dealer, Quota quota, List<Owners.Candidate> workers, long now) {
+    if (!quota.equals(written.quota())) {
+      leastOwners = 0;
     }
-    owners = nextOwners;
-    dealt = new LinkedHashMap<>();
-    if (!owners.isEmpty()) {
-      Deal deal = new Deal(owners);
-      owners.forEach(owner -> dealt.put(owner, deal.shardCount(owner)));
+    List<Peer> chosen = choice.choose(dealer.ownerCount(quota, leastOwners), workers, now);
+    if (!chosen.equals(owners)) {
+      owners = chosen;
+      lending.callIn();
+      dealt = new LinkedHashMap<>();
+      if (!owners.isEmpty()) {
+        Deal deal = new Deal(owners);
+        owners.forEach(owner -> dealt.put(owner, deal.shardCount(owner)));
+      }
     }
-  }
-
-  List<Peer> owners() {
     return owners;
   }
 
   /** The account for the ledger of that number. */
   Account plan(Quota quota, Set<Peer> members, long number, long now) {
-    List<Share> before = new ArrayList<>();
+    List<Share> before = sharesHeld(quota, members, number, now);
+    Map<Peer, Amounts> nextTargets = split(Amounts.of(limit -> limit.dealt(quota)), before);
+    fair = split(Amounts.of(limit -> notLost(limit, quota, before, members)), before);
+    List<Transfers.Wish> wishes = new ArrayList<>();
+    for (Share share : before) {
+      Amounts target = requireNonNull(nextTargets.get(share.holder()));
+      Holding holding = holding(share.holder());
+      Amounts most = requireNonNull(fair.get(share.holder()));
+      wishes.add(
+          new Transfers.Wish(
+              Amounts.of(
+                  limit ->
+                      Math.min(
+                          most.get(limit), holding.wanted(limit, share, target.get(limit), now))),
+              Amounts.of(limit -> holding.kept(limit, share, target.get(limit), now))));
+    }
+    return new Account(
+        quota, backoff.rate(), leastOwners, Transfers.toward(wishes, before, quota, number));
+  }
+
+  /** The next deal's shares, with the grants as they are and with what each can still hold. */
+  private List<Share> sharesHeld(Quota quota, Set<Peer> members, long number, long now) {
+    List<Share> next = new ArrayList<>();
     LateWrites lateWrites = new LateWrites(quota, members);
     for (Share share : shares.values()) {
-      Holding holding = holding(share.holder());
-      boolean isMember = members.contains(share.holder());
+      Peer holder = share.holder();
+      Holding holding = holding(holder);
+      boolean isMember = members.contains(holder);
       Amounts kept = holding.mayWriteLate(share, now) ? lateWrites.keepFor(share) : Amounts.ZERO;
       Amounts held =
           Amounts.of(
               limit -> Math.max(kept.get(limit), holding.mostInUse(limit, share, isMember, now)));
-      int shards = dealt.getOrDefault(share.holder(), 0);
+      int shards = dealt.getOrDefault(holder, 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
-        before.add(new Share(share.holder(), shards, share.granted(), held, share.loweredIn()));
+        int borrowed = lending.borrowedBy(holder);
+        next.add(new Share(holder, shards, borrowed, share.granted(), held, share.loweredIn()));
       }
     }
     dealt.forEach(
         (owner, shards) -> {
           if (shards > 0 && !shares.containsKey(owner)) {
-            before.add(new Share(owner, shards, Amounts.ZERO, Amounts.ZERO, number));
+            next.add(new Share(owner, shards, 0, Amounts.ZERO, Amounts.ZERO, number));
           }
         });
-    Map<Peer, Amounts> nextTargets = split(Amounts.of(limit -> limit.dealt(quota)), before);
-    Map<Peer, Amounts> fair =
-        split(Amounts.of(limit -> notLost(limit, quota, before, members)), before);
-    List<Amounts> wanted = new ArrayList<>();
-    for (Share share : before) {
-      Amounts target = requireNonNull(nextTargets.get(share.holder()));
-      Holding holding = holding(share.holder());
-      Amounts most = requireNonNull(fair.get(share.holder()));
-      wanted.add(
-          Amounts.of(
-              limit ->
-                  Math.min(most.get(limit), holding.wanted(limit, share, target.get(limit), now))));
-    }
-    return new Account(quota, backoff.rate(), Transfers.toward(wanted, before, quota, number));
+    return next;
   }
 
-  /** Whether the account grants what the written one does, so that writing it can wait. */
-  boolean grantsTheSame(Account next) {
-    return next.quota().equals(written.quota())
-        && next.shares().stream()
-            .allMatch(
+  /** Per-minute permits come free all the time, and may wait a moment to move on. */
+  boolean isUrgent(Account next, long sinceLastWrite) {
+    return !next.quota().equals(written.quota())
+        || next.shares().stream()
+            .anyMatch(
                 share -> {
                   Share old = shares.get(share.holder());
-                  return old != null && old.granted().equals(share.granted());
+                  return old == null
+                      || old.granted().perSecond() != share.granted().perSecond()
+                      || old.granted().inFlight() != share.granted().inFlight()
+                      || (sinceLastWrite >= HEARTBEAT && !old.granted().equals(share.granted()));
                 });
   }
 
@@ -213,26 +293,28 @@ final class Accountant {
     return total;
   }
 
-  /** Splits each limit in proportion to shards, rounding so that the parts add up. */
+  /** Splits each limit in proportion to the shares' parts, rounding so that they add up. */
   private static Map<Peer, Amounts> split(Amounts total, List<Share> shares) {
     Map<Peer, Amounts> targets = new HashMap<>();
     int counted = 0;
     for (Share share : shares) {
       int from = counted;
-      int to = counted + share.shards();
+      int to = counted + share.parts();
       targets.put(share.holder(), Amounts.of(limit -> part(total.get(limit), from, to)));
       counted = to;
     }
     return targets;
   }
 
-  private static long part(long total, int fromShard, int toShard) {
-    return total == UNLIMITED && toShard > fromShard
-        ? UNLIMITED
-        : total * toShard / Deal.SHARDS - total * fromShard / Deal.SHARDS;
+  private static long part(long total, int from, int to) {
+    return total == UNLIMITED && to > from ? UNLIMITED : upTo(total, to) - upTo(total, from);
+  }
+
+  private static long upTo(long total, int parts) {
+    return total / Share.PARTS * parts + total % Share.PARTS * parts / Share.PARTS;
   }
 
   private Holding holding(Peer holder) {
-    return holdings.computeIfAbsent(holder, _ -> new Holding(firstLedger, NEVER));
+    return holdings.computeIfAbsent(holder, _ -> new Holding(firstLedger, () -> NEVER));
   }
 }

@@ -41,7 +41,7 @@ final class Backoff {
   private static final double HEAVY_SHARE = 0.3;
 
   private static final int HEAVY_COUNT = 4;
-  private static final double FEW_SHARE = 0.05;
+  private static final double FEW_SHARE = 0.15;
 
   /** A gateway that refuses this share is shut, which says nothing about its limit. */
   private static final double SHUT_SHARE = 0.9;
@@ -71,6 +71,11 @@ final class Backoff {
 
   boolean isActive() {
     return rate < UNLIMITED;
+  }
+
+  /** Whether the rate is just above a known limit, where refusals are no surprise. */
+  boolean isTrying() {
+    return isActive() && rate > ceiling * BELOW_CEILING && rate < ceiling * FAR_PAST_CUT;
   }
 
   /** Called about once a second, with the traffic since the last call. */

@@ -1,18 +1,24 @@
 package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Limit.UNLIMITED;
+import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
 import static dev.lanternfish.cluster.protocol.Timing.LAST_ARRIVAL;
 import static dev.lanternfish.cluster.protocol.Timing.LONGEST_FREEZE;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
 import dev.lanternfish.cluster.keeper.Ledger.Share;
+import dev.lanternfish.cluster.protocol.Allowance;
 import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Limit;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.Usage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** What this keeper has heard from and promised to the holder of one share. It is not stored. */
 final class Holding {
@@ -24,41 +30,54 @@ final class Holding {
 
   private static final long IDLE_AFTER = 5 * SECOND;
 
+  /** How far ahead a holder whose per-minute share has shrunk is left room for its new pace. */
+  private static final long LOOK_AHEAD_SECONDS = 2;
+
   private record Arrivals(long heardAt, Amounts total) {}
 
-  private final long firstLedger;
+  private record Lease(long askedAt, Allowance allowance) {}
 
+  final Traffic.Counter traffic = new Traffic.Counter();
+  private final long firstLedger;
+  private final LongSupplier oldHoldEnd;
   private final Deque<Arrivals> lastMinute = new ArrayDeque<>();
-  private final Traffic.Counter traffic = new Traffic.Counter();
+
+  /** Those that the holder may have obeyed since its last report, or may yet obey. */
+  private final List<Lease> leases = new ArrayList<>();
+
   private Amounts arrivedAMinuteAgo = Amounts.ZERO;
-  private Amounts reach = Amounts.ZERO;
   private Usage usage = Usage.NONE;
   private long askedAt = NEVER;
+  private long heardAt = NEVER;
   private long adopted;
+  private long adoptedOursAt = Long.MAX_VALUE;
   private long settled;
-  private long inheritedLeaseEnd;
   private long leaseEnd = NEVER;
   private long busyUntil = NEVER;
 
   /**
    * @param firstLedger the number of this keeper's first ledger
-   * @param inheritedLeaseEnd when the last lease that an earlier keeper can have given ends
+   * @param oldHoldEnd when the last lease that an earlier keeper can give it ends, or {@code NEVER}
    */
-  Holding(long firstLedger, long inheritedLeaseEnd) {
+  Holding(long firstLedger, LongSupplier oldHoldEnd) {
     this.firstLedger = firstLedger;
-    this.inheritedLeaseEnd = inheritedLeaseEnd;
+    this.oldHoldEnd = oldHoldEnd;
   }
 
-  void heard(Heartbeat beat, Usage reported, Share share, long now) {
+  /** Takes a report, and says whether it tells of new requests. */
+  boolean heard(Heartbeat beat, Usage reported, Share share, long now) {
     if (beat.askedAt() <= askedAt) {
-      return;
+      return false;
     }
+    boolean sent = askedAt != NEVER && reported.requests() > usage.requests();
     askedAt = beat.askedAt();
+    heardAt = now;
     adopted = beat.adopted();
     if (adopted >= firstLedger) {
       // Only now can a deposed keeper no longer renew it.
-      inheritedLeaseEnd = Math.min(inheritedLeaseEnd, now);
+      adoptedOursAt = Math.min(adoptedOursAt, now);
     }
+    leases.removeIf(lease -> lease.askedAt() < beat.echo().askedAt());
     settled = beat.settled();
     usage = reported;
     if (usage.inUse(Limit.REQUESTS_PER_SECOND) > share.granted().perSecond() / STEPS) {
@@ -67,19 +86,27 @@ final class Holding {
     traffic.heard(reported, askedAt);
     forgetOldArrivals(now);
     lastMinute.addLast(new Arrivals(now, reported.settled()));
+    return sent;
   }
 
-  /** Records a lease, and returns how far the holder's totals may go under it. */
-  Amounts lease(Amounts target, long until) {
+  long openRequests() {
+    return usage.inUse(Limit.IN_FLIGHT);
+  }
+
+  /** How far the holder's totals may go under its next lease. */
+  Amounts reach(Amounts target) {
+    return Amounts.of(
+        limit ->
+            limit.isPerMinute()
+                ? usage.spent().get(limit)
+                    + target.get(limit) / REACH_DIVISOR
+                    + waiting(limit, target.get(limit))
+                : Long.MAX_VALUE);
+  }
+
+  void lease(Heartbeat beat, Allowance allowance, long until) {
     leaseEnd = Math.max(leaseEnd, until);
-    Amounts before = reach;
-    reach =
-        Amounts.of(
-            limit ->
-                limit.isPerMinute()
-                    ? Math.max(before.get(limit), reachFromNow(limit, target.get(limit)))
-                    : Long.MAX_VALUE);
-    return reach;
+    leases.add(new Lease(beat.askedAt(), allowance));
   }
 
   /**
@@ -90,7 +117,7 @@ final class Holding {
     if (limit == Limit.IN_FLIGHT || target == UNLIMITED) {
       return target;
     }
-    boolean inheritedAndUnheard = inheritedLeaseEnd != NEVER && askedAt == NEVER;
+    boolean inheritedAndUnheard = oldHoldEnd.getAsLong() != NEVER && askedAt == NEVER;
     if (inheritedAndUnheard) {
       return Math.min(target, share.granted().get(limit));
     }
@@ -98,8 +125,33 @@ final class Holding {
       return now < busyUntil ? target : target - target / STEPS;
     }
     long step = Math.max(1, target / STEPS);
-    long needed = usage.inUse(limit) + Math.min(target, limit.weight(usage.waitingTokens()));
+    long needed = usage.inUse(limit) + waiting(limit, target);
     return Math.min(target, (needed / step + 2) * step);
+  }
+
+  /**
+   * What it should keep of a per-minute grant, even above its target. Cut to a smaller target at
+   * once, it would send nothing until the excess had cooled. Its pace brings the excess down
+   * anyway.
+   */
+  long kept(Limit limit, Share share, long target, long now) {
+    long granted = share.granted().get(limit);
+    if (!limit.isPerMinute() || target == 0 || granted <= target || askedAt == NEVER) {
+      return 0;
+    }
+    if (adopted < share.loweredIn()) {
+      // Permits move on only once a lowering is obeyed, which another would put off.
+      return granted;
+    }
+    long cooledSoon = usage.cooled().get(limit);
+    for (Arrivals arrivals : lastMinute) {
+      if (arrivals.heardAt() + limit.cooling() > now + LOOK_AHEAD_SECONDS * SECOND) {
+        break;
+      }
+      cooledSoon = Math.max(cooledSoon, arrivals.total().get(limit));
+    }
+    long spentSoon = usage.spent().get(limit) + target * LOOK_AHEAD_SECONDS / 60;
+    return Math.min(granted, Math.max(usage.inUse(limit), spentSoon - cooledSoon));
   }
 
   /** The most permits that the holder can have in use, now or later, unless it is granted more. */
@@ -111,17 +163,31 @@ final class Holding {
     if (isMember || !share.granted().isZero()) {
       return most;
     }
+    // One that has woken and written late is heard before it is a member again.
+    long reported =
+        heardAt > lastLeaseEnd() && now < heardAt + limit.cooling() ? usage.inUse(limit) : 0;
+    return Math.min(most, Math.max(reported, mostLeftByLost(limit, now)));
+  }
+
+  private long mostLeftByLost(Limit limit, long now) {
     // Nobody will report the end of a lost owner's requests in flight: they get a second.
     if (now >= lastArrival() + Math.max(SECOND, limit.cooling())) {
       return 0;
     }
-    if (limit.isPerMinute() && adopted >= firstLedger) {
-      forgetOldArrivals(now);
-      long spent = Math.max(reach.get(limit), usage.spent().get(limit));
-      long cooled = Math.max(arrivedAMinuteAgo.get(limit), usage.cooled().get(limit));
-      most = Math.min(most, spent - cooled);
+    if (adopted < firstLedger) {
+      return UNLIMITED;
     }
-    return most;
+    if (limit.isPerMinute()) {
+      forgetOldArrivals(now);
+      long spent =
+          Math.max(mostLeased(lease -> lease.reach().get(limit)), usage.spent().get(limit));
+      long cooled = Math.max(arrivedAMinuteAgo.get(limit), usage.cooled().get(limit));
+      return spent - cooled;
+    }
+    if (limit == Limit.REQUESTS_PER_SECOND && now >= lastLeaseEnd() + DRIFT + limit.cooling()) {
+      return Math.max(mostLeased(Allowance::mostUndelivered), usage.undelivered());
+    }
+    return UNLIMITED;
   }
 
   /** Whether the holder may be frozen with permits in hand. One that gave them up is not. */
@@ -135,17 +201,20 @@ final class Holding {
     return settled >= ledger || (share.granted().isZero() && now >= lastArrival());
   }
 
-  Traffic takeTraffic() {
-    return traffic.take();
+  private long waiting(Limit limit, long target) {
+    return Math.min(target, limit.weight(usage.waitingTokens()));
   }
 
-  private long reachFromNow(Limit limit, long target) {
-    long waiting = Math.min(target, limit.weight(usage.waitingTokens()));
-    return usage.spent().get(limit) + target / REACH_DIVISOR + waiting;
+  private long mostLeased(ToLongFunction<Allowance> amount) {
+    return leases.stream().map(Lease::allowance).mapToLong(amount).max().orElse(0);
+  }
+
+  private long lastLeaseEnd() {
+    return Math.max(leaseEnd, Math.min(oldHoldEnd.getAsLong(), adoptedOursAt));
   }
 
   private long lastArrival() {
-    return Math.max(leaseEnd, inheritedLeaseEnd) + LAST_ARRIVAL;
+    return lastLeaseEnd() + LAST_ARRIVAL;
   }
 
   private void forgetOldArrivals(long now) {

@@ -1,18 +1,20 @@
 package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
-import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LEDGER_PERIOD;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
-import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static dev.lanternfish.cluster.protocol.Timing.STALLED_WRITE;
 
 import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.Message.NewKeeper;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Peer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * A coordinator's part as keeper, which lasts while it wins each next ledger.
  *
  * <p>Taking over is safe at any moment. The old keeper can only go on renewing what its last ledger
- * grants, until its hold ends, and the new one starts from that same ledger.
+ * grants, until its {@link Hold} ends, and the new one starts from that same ledger.
  */
 public final class Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -43,6 +45,7 @@ public final class Keeper {
   private boolean writing;
   private long writeStarted = NEVER;
   private long lastFailure = NEVER;
+  private long announced = NEVER;
   private boolean readingCatalog;
   private long catalogRead = NEVER;
 
@@ -83,7 +86,7 @@ public final class Keeper {
               if (failure != null) {
                 LOG.warn("Could not take over as keeper: {}", reason(failure));
               } else if (won) {
-                begin(first, seenAt + HOLD, started);
+                begin(first, seenAt, started);
               }
             });
   }
@@ -97,7 +100,9 @@ public final class Keeper {
 
   public void onHeartbeat(Peer from, Heartbeat beat) {
     if (term != null) {
-      term.answer(beat, environment.now()).ifPresent(answer -> environment.send(from, answer));
+      long now = environment.now();
+      boolean stalled = (writing || undecided != null) && now - writeStarted >= STALLED_WRITE;
+      term.answer(beat, stalled, now).ifPresent(answer -> environment.send(from, answer));
     }
   }
 
@@ -118,6 +123,9 @@ public final class Keeper {
     }
     long now = environment.now();
     current.tick(now);
+    if (now - announced >= SECOND) {
+      announce(current.ledger(), current.stragglers(now));
+    }
     if (!readingCatalog && (current.isCatalogAwaited() || now - catalogRead >= LEDGER_PERIOD)) {
       readCatalog(current, now);
     }
@@ -129,19 +137,24 @@ public final class Keeper {
       return;
     }
     Ledger next = current.plan(now);
-    if (now - writeStarted >= LEDGER_PERIOD || current.isUrgent(next)) {
+    if (now - writeStarted >= LEDGER_PERIOD || current.isUrgent(next, now - writeStarted)) {
       writeStarted = now;
+      current.writing(next);
       write(current, next);
     }
   }
 
-  private void begin(Ledger first, long oldHoldEnd, long started) {
+  private void begin(Ledger first, long seenAt, long started) {
     LOG.info("This node is the keeper, from ledger {}", first.number());
-    term = new Term(dealer, first, oldHoldEnd, started, environment.now());
+    term = new Term(dealer, first, seenAt, started, environment.now());
     catalogRead = NEVER;
-    var news = new NewKeeper(first.number());
+    announce(first, first.view().members().stream().map(Member::peer).toList());
+  }
 
-    first.view().members().forEach(member -> environment.send(member.peer(), news));
+  private void announce(Ledger ledger, List<Peer> to) {
+    announced = environment.now();
+    var news = new NewKeeper(ledger.number());
+    to.forEach(peer -> environment.send(peer, news));
   }
 
   private void write(Term writer, Ledger next) {
@@ -162,9 +175,9 @@ public final class Keeper {
               } else if (won) {
                 undecided = null;
                 long took = environment.now() - writeStarted;
-                if (took > HOLD - LEDGER_PERIOD - QUOTA_LEASE) {
+                if (took > STALLED_WRITE) {
                   LOG.warn(
-                      "Ledger {} took {} ms to write; model calls pause if one takes 5 s",
+                      "Ledger {} took {} ms to write; model calls pause if one takes a minute",
                       next.number(),
                       took / MILLISECOND);
                 }

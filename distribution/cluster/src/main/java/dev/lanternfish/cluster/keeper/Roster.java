@@ -18,13 +18,15 @@ import java.util.TreeMap;
 final class Roster {
   private static final class Entry {
     final Member member;
+    final long since;
     Load load = Load.NONE;
     List<String> unreachable = List.of();
     long heardAt = NEVER;
     long deadline;
 
-    Entry(Member member, long deadline) {
+    Entry(Member member, long since, long deadline) {
       this.member = member;
+      this.since = since;
       this.deadline = deadline;
     }
   }
@@ -34,7 +36,7 @@ final class Roster {
 
   /** Starts with a predecessor's members, each of which gets the full time to be heard. */
   Roster(List<Member> inherited, long now) {
-    inherited.forEach(member -> byName.put(member.name(), new Entry(member, now + SILENCE)));
+    inherited.forEach(member -> byName.put(member.name(), new Entry(member, NEVER, now + SILENCE)));
   }
 
   /** Whether a member was heard a moment ago, and is not just waiting to be dropped. */
@@ -44,20 +46,23 @@ final class Roster {
   }
 
   /** Another node that has this one's name and may be alive. One at the same address is not. */
-  Optional<Member> rival(Peer peer) {
+  Optional<Member> rival(Heartbeat beat) {
+    Peer peer = beat.member().peer();
     return Optional.ofNullable(byName.get(peer.name()))
         .map(entry -> entry.member)
-        .filter(member -> !member.peer().hasAddressOf(peer));
+        .filter(
+            member -> !member.peer().hasAddressOf(peer) && !member.peer().equals(beat.replaces()));
   }
 
   void heard(Heartbeat beat, long now) {
     Entry entry = byName.get(beat.member().name());
-    if (entry == null
-        || !entry.member.equals(beat.member())
-        || !entry.unreachable.equals(beat.unreachable())) {
-      entry = new Entry(beat.member(), now);
-      entry.unreachable = beat.unreachable();
+    if (entry == null || !entry.member.equals(beat.member())) {
+      entry = new Entry(beat.member(), now, now);
       byName.put(beat.member().name(), entry);
+      changes++;
+    }
+    if (!entry.unreachable.equals(beat.unreachable())) {
+      entry.unreachable = beat.unreachable();
       changes++;
     }
     entry.load = beat.load();
@@ -92,13 +97,11 @@ final class Roster {
     return byName.values().stream().map(entry -> entry.member).toList();
   }
 
-  /** The active workers that can reach the gateway, or all of them if none can. */
-  List<Peer> candidates(String gateway) {
-    List<Entry> active =
-        byName.values().stream().filter(entry -> entry.member.isActiveWorker()).toList();
-    List<Entry> able =
-        active.stream().filter(entry -> !entry.unreachable.contains(gateway)).toList();
-    return (able.isEmpty() ? active : able).stream().map(entry -> entry.member.peer()).toList();
+  List<Owners.Candidate> candidates(String gateway) {
+    return byName.values().stream()
+        .filter(entry -> entry.member.isActiveWorker())
+        .map(e -> new Owners.Candidate(e.member.peer(), e.since, !e.unreachable.contains(gateway)))
+        .toList();
   }
 
   boolean hearsWorkers(long now) {

@@ -1,7 +1,7 @@
 package dev.lanternfish.cluster.keeper;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
-import static dev.lanternfish.cluster.protocol.Timing.HOLD;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static java.util.stream.Collectors.toSet;
@@ -17,6 +17,7 @@ import dev.lanternfish.cluster.protocol.Usage;
 import dev.lanternfish.cluster.protocol.View;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.Sealed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,32 +31,40 @@ import java.util.TreeMap;
 final class Term {
   private static final int VIEWS_KEPT = 32;
 
+  /** Deals also depend on time and traffic, so they are made again this often. */
+  private static final long DEALS = 2 * HEARTBEAT;
+
   private final Dealer dealer;
   private final long firstLedger;
   private final Roster roster;
+  private final Hold hold = new Hold();
+  private final Succession succession;
   private final SortedMap<String, Accountant> accountants = new TreeMap<>();
   private final NavigableMap<Long, View> views = new TreeMap<>();
   private final Map<Long, View.Change> changesFrom = new HashMap<>();
+
   private Ledger ledger;
   private Set<Peer> members = Set.of();
   private Quotas quotas;
   private View nextView;
   private long dealtAtChange = -1;
-  private long holdEnd;
+  private long dealtAt = NEVER;
   private long catalogInForce;
   private long wantedCatalog;
+  private boolean ledgerWanted;
   private long lastTick;
   private long lastReview;
 
   /**
    * Begins with a ledger that this node has just won.
    *
-   * @param oldHoldEnd when the last lease that an earlier keeper can give ends
+   * @param seenAt a time by which the ledger before it had been written
    */
-  Term(Dealer dealer, Ledger first, long oldHoldEnd, long writeStarted, long now) {
+  Term(Dealer dealer, Ledger first, long seenAt, long writeStarted, long now) {
     this.dealer = dealer;
     this.firstLedger = first.number();
     this.roster = new Roster(first.view().members(), now);
+    this.succession = new Succession(first, seenAt);
     this.ledger = first;
     this.nextView = first.view();
     this.lastTick = now;
@@ -65,7 +74,8 @@ final class Term {
         .accounts()
         .forEach(
             (gateway, account) -> {
-              accountants.put(gateway, new Accountant(account, firstLedger, oldHoldEnd));
+              accountants.put(
+                  gateway, new Accountant(gateway, account, firstLedger, succession::oldHoldEnd));
               if (first.view().owners().containsKey(gateway)) {
                 inherited.put(gateway, account.quota());
               }
@@ -82,9 +92,18 @@ final class Term {
     return roster;
   }
 
+  List<Peer> stragglers(long now) {
+    return succession.stragglers(now);
+  }
+
+  void writing(Ledger next) {
+    ledgerWanted = false;
+    hold.writing(next);
+  }
+
   void adopt(Ledger won, long writeStarted) {
     ledger = won;
-    holdEnd = writeStarted + HOLD;
+    hold.won(won, writeStarted);
     accountants.keySet().retainAll(won.accounts().keySet());
     won.accounts().forEach((name, account) -> accountant(name, account.quota()).adopt(account));
     if (views.put(won.view().version(), won.view()) == null) {
@@ -108,9 +127,12 @@ final class Term {
     return wantedCatalog > quotas.catalogVersion();
   }
 
-  /** The answer to a heartbeat. A keeper whose hold has run out gives none. */
-  Optional<Message> answer(Heartbeat beat, long now) {
-    Optional<Member> rival = roster.rival(beat.member().peer());
+  /** The answer to a heartbeat. A keeper whose hold has run out can only ask for votes. */
+  Optional<Message> answer(Heartbeat beat, boolean stalled, long now) {
+    Peer peer = beat.member().peer();
+    hold.vote(peer, beat.echo().stamp());
+    succession.heard(beat, now);
+    Optional<Member> rival = roster.rival(beat);
     if (rival.isPresent()) {
       return rival.filter(member -> roster.isPlainlyAlive(member, now)).map(NameTaken::new);
     }
@@ -118,31 +140,48 @@ final class Term {
       roster.heard(beat, now);
     }
     wantedCatalog = Math.max(wantedCatalog, beat.wantedCatalog());
-    long lease = Math.min(QUOTA_LEASE, holdEnd - now);
-    if (lease <= 0) {
+    ledgerWanted |= beat.wantsLedger();
+    if (!hold.canBeProlonged(now)) {
       return Optional.empty();
     }
+    long lease = Math.clamp(hold.end() - now, 0, QUOTA_LEASE);
+    Map<String, Allowance> allowances = lease > 0 ? renew(beat, now + lease, now) : Map.of();
+    View.Change change =
+        beat.viewVersion() == ledger.view().version() ? null : changeFrom(beat.viewVersion());
+    return Optional.of(
+        new Renewal(
+            beat.askedAt(),
+            ledger.number(),
+            lease,
+            allowances,
+            change,
+            catalogInForce,
+            now,
+            stalled));
+  }
+
+  private Map<String, Allowance> renew(Heartbeat beat, long leaseEnd, long now) {
     Map<String, Allowance> allowances = new TreeMap<>();
     accountants.forEach(
         (gateway, accountant) ->
             accountant
-                .renew(beat, beat.usage().getOrDefault(gateway, Usage.NONE), now + lease, now)
+                .renew(beat, beat.usage().getOrDefault(gateway, Usage.NONE), leaseEnd, now)
                 .ifPresent(allowance -> allowances.put(gateway, allowance)));
-    View.Change change =
-        beat.viewVersion() == ledger.view().version() ? null : changeFrom(beat.viewVersion());
-    return Optional.of(
-        new Renewal(beat.askedAt(), ledger.number(), lease, allowances, change, catalogInForce));
+    return allowances;
   }
 
   void tick(long now) {
-    if (now - lastTick > HEARTBEAT || now >= holdEnd) {
+    if (hold.end() - now < QUOTA_LEASE + HEARTBEAT) {
+      hold.count();
+    }
+    if (now - lastTick > HEARTBEAT || now >= hold.end()) {
       roster.excuse(now - lastTick);
     }
     lastTick = now;
     roster.dropSilent(now);
     if (now - lastReview >= SECOND) {
       lastReview = now;
-      accountants.forEach((gateway, accountant) -> accountant.reviewRefusals(gateway));
+      accountants.values().forEach(Accountant::review);
     }
     if (catalogInForce < ledger.catalogVersion()
         && accountants.values().stream()
@@ -153,9 +192,10 @@ final class Term {
 
   Ledger plan(long now) {
     long number = ledger.number() + 1;
-    if (dealtAtChange != roster.changes()) {
+    if (dealtAtChange != roster.changes() || now - dealtAt >= DEALS) {
       dealtAtChange = roster.changes();
-      nextView = deal(number);
+      dealtAt = now;
+      nextView = deal(number, now);
     }
     SortedMap<String, Account> accounts = new TreeMap<>();
     long quotasChangedIn = ledger.quotasChangedIn();
@@ -174,10 +214,11 @@ final class Term {
       }
     }
     return new Ledger(
-        Ledger.FORMAT,
+        Sealed.FORMAT,
         number,
         ledger.keeper(),
         roster.hearsWorkers(now),
+        succession.inheritedVoters(now),
         nextView,
         quotas.catalogVersion(),
         quotasChangedIn,
@@ -185,23 +226,24 @@ final class Term {
   }
 
   /** Whether someone is waiting for what a planned ledger changes. */
-  boolean isUrgent(Ledger next) {
-    return next.view().version() != ledger.view().version()
+  boolean isUrgent(Ledger next, long sinceLastWrite) {
+    return ledgerWanted
+        || next.view().version() != ledger.view().version()
         || next.hearsWorkers() != ledger.hearsWorkers()
         || (wantedCatalog > ledger.catalogVersion()
             && next.catalogVersion() > ledger.catalogVersion())
-        || !next.accounts().entrySet().stream()
-            .allMatch(
+        || next.accounts().entrySet().stream()
+            .anyMatch(
                 entry ->
                     accountant(entry.getKey(), entry.getValue().quota())
-                        .grantsTheSame(entry.getValue()));
+                        .isUrgent(entry.getValue(), sinceLastWrite));
   }
 
-  private View deal(long number) {
+  private View deal(long number, long now) {
     accountants.forEach(
         (gateway, accountant) -> {
           if (!quotas.byGateway().containsKey(gateway)) {
-            accountant.deal(List.of());
+            accountant.deal(dealer, accountant.quota(), List.of(), now);
           }
         });
     Map<String, List<String>> owners = new TreeMap<>();
@@ -209,9 +251,9 @@ final class Term {
         .byGateway()
         .forEach(
             (gateway, quota) -> {
-              Accountant accountant = accountant(gateway, quota);
-              accountant.deal(dealer.owners(gateway, quota, roster.candidates(gateway)));
-              owners.put(gateway, accountant.owners().stream().map(Peer::name).toList());
+              List<Peer> dealt =
+                  accountant(gateway, quota).deal(dealer, quota, roster.candidates(gateway), now);
+              owners.put(gateway, dealt.stream().map(Peer::name).toList());
             });
     View written = ledger.view();
     List<Member> alive = roster.members();
@@ -221,7 +263,7 @@ final class Term {
   }
 
   private Accountant accountant(String gateway, Quota quota) {
-    return accountants.computeIfAbsent(gateway, _ -> Accountant.open(quota, firstLedger));
+    return accountants.computeIfAbsent(gateway, _ -> Accountant.open(gateway, quota, firstLedger));
   }
 
   private View.Change changeFrom(long version) {

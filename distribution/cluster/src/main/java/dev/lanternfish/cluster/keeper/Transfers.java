@@ -11,13 +11,20 @@ import java.util.List;
 
 /** Changes grants: lowers them at once, and raises them only with permits that nobody holds. */
 final class Transfers {
+  /**
+   * What a holder should be granted.
+   *
+   * @param kept what it should not be cut below, unless the quota was lowered
+   */
+  record Wish(Amounts wanted, Amounts kept) {}
+
   private Transfers() {}
 
   /** The shares for the ledger of that number, each as near to what it wants as is safe. */
-  static List<Share> toward(List<Amounts> wanted, List<Share> shares, Quota quota, long number) {
+  static List<Share> toward(List<Wish> wishes, List<Share> shares, Quota quota, long number) {
     long[][] grants =
         Limit.ALL.stream()
-            .map(limit -> grants(limit, limit.dealt(quota), wanted, shares))
+            .map(limit -> grants(limit, limit.dealt(quota), wishes, shares))
             .toArray(long[][]::new);
     List<Share> next = new ArrayList<>();
     for (Share share : shares) {
@@ -25,32 +32,32 @@ final class Transfers {
       Amounts granted = Amounts.of(limit -> grants[limit.ordinal()][index]);
       Amounts held = Amounts.of(limit -> Math.max(granted.get(limit), share.held().get(limit)));
       long loweredIn = granted.isAnyBelow(share.granted()) ? number : share.loweredIn();
-      next.add(new Share(share.holder(), share.shards(), granted, held, loweredIn));
+      next.add(share.with(granted, held, loweredIn));
     }
     return next;
   }
 
-  private static long[] grants(Limit limit, long total, List<Amounts> wanted, List<Share> shares) {
+  private static long[] grants(Limit limit, long total, List<Wish> wishes, List<Share> shares) {
     if (total == UNLIMITED) {
-      return wanted.stream().mapToLong(amounts -> amounts.get(limit)).toArray();
+      return wishes.stream().mapToLong(wish -> wish.wanted().get(limit)).toArray();
     }
     long free = total;
     long lacking = 0;
     for (int i = 0; i < shares.size(); i++) {
       long held = shares.get(i).held().get(limit);
       free = Math.max(-1, free - held);
-      lacking += Math.max(0, wanted.get(i).get(limit) - held);
+      lacking += Math.max(0, wishes.get(i).wanted().get(limit) - held);
     }
     long[] grants = new long[shares.size()];
     for (int i = 0; i < grants.length; i++) {
       Share share = shares.get(i);
-      long want = wanted.get(i).get(limit);
+      long want = wishes.get(i).wanted().get(limit);
       long held = share.held().get(limit);
       if (free < 0) {
         // What is held dates from a higher quota, so it is no right to permits of this one.
         grants[i] = Math.min(want, share.granted().get(limit));
       } else if (want <= held) {
-        grants[i] = want;
+        grants[i] = Math.max(want, Math.min(held, wishes.get(i).kept().get(limit)));
       } else {
         long lack = want - held;
         long part =

@@ -17,7 +17,6 @@ import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,12 +46,11 @@ public final class ControlNode implements Cluster, Membership {
   public ControlNode(
       Environment environment,
       Member self,
-      ObjectStore store,
+      LedgerLog log,
       Supplier<Quotas> quotas,
       Dealer dealer,
       Supplier<Load> load) {
     this.environment = environment;
-    var log = new LedgerLog(environment, store);
     this.office = new Keeper(environment, self.peer(), log, quotas, dealer);
     this.follower = new Follower(environment, self, log, office, load, this::tellListeners);
     this.leases = new Leases(environment, this);
@@ -142,6 +140,16 @@ public final class ControlNode implements Cluster, Membership {
   @Override
   public Optional<String> keeper() {
     return follower.search().confirmedKeeper().map(Peer::name);
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return follower.isCutOff();
+  }
+
+  @Override
+  public void noteAnswers(String gateway, long bytes) {
+    permits(gateway).noteAnswers(bytes);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.keeper.Keeper;
 import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.protocol.Environment;
+import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.Message.NameTaken;
 import dev.lanternfish.cluster.protocol.Message.Renewal;
@@ -23,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Follower implements KeeperSearch.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final long WARN_AFTER = 3 * SILENCE;
+
   private final Environment environment;
   private final Supplier<Load> load;
   private final Runnable onViewChange;
@@ -40,6 +43,10 @@ final class Follower implements KeeperSearch.Listener {
   private final NavigableMap<Long, CompletableFuture<Void>> awaitedCatalogs = new TreeMap<>();
   private volatile Member self;
   private volatile KnownView known = KnownView.EMPTY;
+  private volatile long silentTicks;
+  private @Nullable Peer stampedBy;
+  private long stamp = NEVER;
+  private boolean leased = true;
   private long adopted;
   private long lastContact;
   private long lastAsked = NEVER;
@@ -84,6 +91,11 @@ final class Follower implements KeeperSearch.Listener {
     return joined;
   }
 
+  /** Ticks are counted and not time, since this node's own pause says nothing of the keeper. */
+  boolean isCutOff() {
+    return silentTicks > SILENCE / TICK;
+  }
+
   CompletableFuture<Void> drain() {
     self = self.draining();
     beat();
@@ -116,6 +128,7 @@ final class Follower implements KeeperSearch.Listener {
     if (joined.isCompletedExceptionally()) {
       return;
     }
+    silentTicks = silentTicks + 1;
     search.tick();
     warnIfAlone();
     // Asking sooner only once answered keeps a crowd of starting nodes from swamping the keeper.
@@ -132,6 +145,13 @@ final class Follower implements KeeperSearch.Listener {
     boolean wasHearing = search.hearsKeeper();
     adopted = renewal.ledger();
     lastAnswered = renewal.askedAt();
+    stampedBy = from;
+    stamp = renewal.stamp();
+    boolean wasLeased = leased;
+    leased = renewal.leaseNanos() > 0;
+    if (leased) {
+      silentTicks = 0;
+    }
     allowances.renew(renewal);
     search.onRenewal(from, renewal);
     KnownView before = known;
@@ -142,9 +162,11 @@ final class Follower implements KeeperSearch.Listener {
     if (changed) {
       onViewChange.run();
     }
-    completeWaits(renewal);
+    if (leased) {
+      completeWaits(renewal);
+    }
     // The keeper waits to hear that a lowered grant is obeyed before it moves the permits on.
-    if (!wasHearing || (changed && !renewal.allowances().isEmpty())) {
+    if (leased ? !wasHearing || (changed && !renewal.allowances().isEmpty()) : wasLeased) {
       beat();
     }
   }
@@ -196,10 +218,10 @@ final class Follower implements KeeperSearch.Listener {
   }
 
   private void beat() {
-    search.keeper().ifPresent(keeper -> environment.send(keeper, heartbeat()));
+    search.keeper().ifPresent(keeper -> environment.send(keeper, heartbeat(keeper)));
   }
 
-  private Heartbeat heartbeat() {
+  private Heartbeat heartbeat(Peer keeper) {
     lastAsked = environment.now();
     Map<String, Usage> usage = allowances.report();
     cooledSince = Allowances.haveCooled(usage) ? Math.min(cooledSince, lastAsked) : Long.MAX_VALUE;
@@ -207,7 +229,10 @@ final class Follower implements KeeperSearch.Listener {
         lastAsked,
         self,
         load.get(),
-        search.hearsKeeper(),
+        search.hearsKeeper() && search.seesKeepersStore(),
+        search.hearsKeeper() && !search.seesKeepersStore(),
+        search.replaced(),
+        new Message.Echo(lastAnswered, keeper.equals(stampedBy) ? stamp : NEVER),
         known.view().version(),
         adopted,
         Math.min(adopted, allowances.oldestUndeliveredLedger()),

@@ -1,7 +1,6 @@
 package dev.lanternfish.cluster.node;
 
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
-import static dev.lanternfish.cluster.protocol.Timing.LAST_OF_HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.TAKEOVER;
@@ -23,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows who the keeper is. It reads the store only while the keeper is silent or stuck, and on a
- * coordinator it then decides when to take over.
+ * Knows who the keeper is. It reads the store only to join, and while the keeper is silent or
+ * stuck. On a coordinator it then decides when to take over.
  */
 final class KeeperSearch {
   private static final Logger LOG = LoggerFactory.getLogger(KeeperSearch.class);
@@ -45,6 +44,8 @@ final class KeeperSearch {
   private final LedgerLog log;
   private final Keeper office;
   private final Listener listener;
+  private final StoreProof proof = new StoreProof();
+  private @Nullable Peer replaced;
   private volatile @Nullable Peer keeper;
   private volatile long confirmedAt = NEVER;
   private long newestLedger;
@@ -79,11 +80,22 @@ final class KeeperSearch {
     return environment.now() - heardAt < TAKEOVER + 2 * HEARTBEAT;
   }
 
+  boolean seesKeepersStore() {
+    return proof.isProved();
+  }
+
+  /** An earlier process of this node's name, which is known to be dead. */
+  @Nullable Peer replaced() {
+    return replaced;
+  }
+
   void onRenewal(Peer from, Renewal renewal) {
-    heardAt = environment.now();
+    if (renewal.leaseNanos() > 0) {
+      heardAt = environment.now();
+      confirmedAt = renewal.askedAt();
+    }
     learn(from, renewal.ledger());
-    confirmedAt = renewal.askedAt();
-    stuck = from.equals(keeper) && renewal.leaseNanos() < LAST_OF_HOLD;
+    stuck = from.equals(keeper) && renewal.stalled();
   }
 
   /** Notes that a peer has won the ledger of that number. */
@@ -104,18 +116,21 @@ final class KeeperSearch {
 
   void tick() {
     long now = environment.now();
-    boolean eager = isCoordinator() || heardAt == NEVER;
+    boolean eager = isCoordinator() || !proof.isProved();
     OptionalLong own = office.ledger();
-    own.ifPresent(ledger -> learn(self.peer(), ledger));
+    if (own.isPresent()) {
+      proof.wrote();
+      learn(self.peer(), own.getAsLong());
+    }
     if (reading
         || own.isPresent()
-        || (now - heardAt < SILENT && !(stuck && isCoordinator()))
+        || (now - heardAt < SILENT && proof.isProved() && !(stuck && isCoordinator()))
         || now - readAt < (eager && !failing ? EAGER_PERIOD : IDLE_PERIOD)) {
       return;
     }
     reading = true;
     readAt = now;
-    log.newest()
+    log.newest(newestLedger, self.peer())
         .whenComplete(
             (newest, failure) -> {
               reading = false;
@@ -139,6 +154,16 @@ final class KeeperSearch {
   private void onRead(Optional<Ledger> newest) {
     failing = false;
     newest.ifPresent(ledger -> learn(ledger.keeper(), ledger.number()));
+    proof.read(newest, keeper, newestLedger, environment.now());
+    if (proof.isRefuted(environment.now())) {
+      listener.onCannotJoin(
+          new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot join the cluster: its keeper, %s, writes to another store than this node's,"
+                      .formatted(keeper)
+                  + " which may be a copy"));
+    }
+    newest.ifPresent(this::lookForEarlierLife);
     // A store that shows less than is known to be in it has lost its way, and is not written to.
     boolean current = newest.map(Ledger::number).orElse(0L) == newestLedger;
     if (isCoordinator() && current && newest.map(this::isAbandoned).orElse(true)) {
@@ -146,9 +171,24 @@ final class KeeperSearch {
     }
   }
 
+  /** Its vote may be needed to end an earlier keeper's hold, and its name is. */
+  private void lookForEarlierLife(Ledger ledger) {
+    Peer me = self.peer();
+    for (Peer voter : ledger.voters()) {
+      if (voter.name().equals(me.name())
+          && voter.host().equals(me.host())
+          && !voter.hasAddressOf(me)
+          && !voter.equals(replaced)) {
+        environment
+            .background(() -> environment.isVacant(voter))
+            .thenAccept(vacant -> replaced = vacant ? voter : replaced);
+      }
+    }
+  }
+
   /** Judged as of when the read began, since a slow read says nothing about the keeper. */
   private boolean isAbandoned(Ledger ledger) {
-    if (ledger.keeper().hasAddressOf(self.peer())) {
+    if (ledger.keeper().hasAddressOf(self.peer()) || ledger.keeper().equals(replaced)) {
       return true;
     }
 

@@ -18,6 +18,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +103,23 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> background(Supplier<T> work) {
     return supplyAsync(work, storeThreads).whenCompleteAsync((_, _) -> {}, this::execute);
+  }
+
+  /** Only the kernel's word counts: a firewall, too, can refuse a connection. */
+  @Override
+  public boolean isVacant(Peer peer) {
+    return canListen(new InetSocketAddress(peer.host(), peer.port()))
+        && canListen(new InetSocketAddress(peer.port()));
+  }
+
+  private static boolean canListen(InetSocketAddress address) {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override

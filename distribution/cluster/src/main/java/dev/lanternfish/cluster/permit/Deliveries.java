@@ -21,6 +21,10 @@ final class Deliveries {
     }
   }
 
+  int count() {
+    return count;
+  }
+
   void arrived(long ledger, long now) {
     byLedger.computeIfPresent(ledger, (_, waiting) -> waiting == 1 ? null : waiting - 1);
     count--;

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A permit is in use from when it is taken until one window after its request is known to have
  * arrived. All requests that arrive within one window are therefore in use together at its end, so
  * keeping the number in use within the allowance keeps every window within it.
+ *
+ * <p>Word of an arrival takes time to come back, and the next request takes time to get there. If
+ * the two together are never under some time, this owner may use the permit again that much sooner.
+ * Another owner may be nearer, so the keeper is told of permits as they cool without that credit.
  */
 public final class LeasedPermits implements Permits {
   private static final long SHORTEST_WAIT = MILLISECOND;
@@ -38,10 +42,13 @@ public final class LeasedPermits implements Permits {
   /** Above this share, each refusal costs some turns: the keeper's back-off takes a second. */
   private static final double BRAKE_SHARE = 0.6;
 
+  private static final double BRAKE_SHARE_NEAR_LIMIT = 0.4;
   private static final int BRAKE_TURNS = 16;
 
   private final LongSupplier clock;
   private final Meter[] meters = Limit.ALL.stream().map(Meter::new).toArray(Meter[]::new);
+  private final Meter creditedSecond = new Meter(Limit.REQUESTS_PER_SECOND);
+  private final RoundTrips roundTrips = new RoundTrips();
   private final Pacer requestPace = new Pacer();
   private final Pacer tokenPace = new Pacer();
   private final TokenForecast forecast = new TokenForecast();
@@ -49,6 +56,7 @@ public final class LeasedPermits implements Permits {
   private Allowance allowance = Allowance.NONE;
   private long ledger;
   private long refused;
+  private long answerBytes;
   private double refusedShare;
   private long waitingTokens;
   private long fullAt = NEVER;
@@ -65,9 +73,10 @@ public final class LeasedPermits implements Permits {
     allowance = next;
     ledger = nextLedger;
     leaseEnd = nextLeaseEnd;
+    roundTrips.vouchFor(next.minRoundTripNanos());
     long now = clock.getAsLong();
     requestPace.setRate(next.requestRate(), now);
-    tokenPace.setRate(Limit.TOKENS_PER_MINUTE.perSecond(next.target().tokens()), now);
+    tokenPace.setRate(next.tokenRate(), now);
   }
 
   /** The totals for the next heartbeat. */
@@ -79,7 +88,9 @@ public final class LeasedPermits implements Permits {
             Amounts.of(limit -> meter(limit).settled()),
             Amounts.of(limit -> meter(limit).cooled(now)),
             refused,
-            waitingTokens);
+            waitingTokens,
+            deliveries.count(),
+            answerBytes);
     waitingTokens = 0;
     return usage;
   }
@@ -96,6 +107,10 @@ public final class LeasedPermits implements Permits {
     return meter(Limit.IN_FLIGHT).inUse(clock.getAsLong());
   }
 
+  public synchronized void noteAnswers(long bytes) {
+    answerBytes += bytes;
+  }
+
   public boolean isReachable() {
     return reachable;
   }
@@ -109,7 +124,7 @@ public final class LeasedPermits implements Permits {
   public synchronized @Nullable Permit tryAcquire(long tokens) {
     long now = clock.getAsLong();
     if (readyAt(tokens, now) > now) {
-      waitingTokens = Math.max(waitingTokens, tokens);
+      waitingTokens = Math.max(waitingTokens, Math.max(1, tokens));
       if (tokens > room(Limit.TOKENS_PER_MINUTE, now)) {
         fullAt = now;
       }
@@ -118,12 +133,13 @@ public final class LeasedPermits implements Permits {
     for (Limit limit : Limit.ALL) {
       meter(limit).spend(limit.weight(tokens));
     }
+    creditedSecond.spend(1);
     requestPace.spend(1, CATCH_UP, now);
     long likely = forecast.opened(tokens);
     tokenPace.spend(likely, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
-    return new Taken(tokens, likely, ledger, leaseEnd);
+    return new Taken(tokens, likely, ledger, now, leaseEnd);
   }
 
   @Override
@@ -139,7 +155,7 @@ public final class LeasedPermits implements Permits {
 
   @Override
   public synchronized long heaviestRequest() {
-    return allowance.target().isZero() ? Long.MAX_VALUE : allowance.target().tokens();
+    return allowance.heaviestRequest();
   }
 
   @Override
@@ -153,8 +169,11 @@ public final class LeasedPermits implements Permits {
       return now + LONGEST_WAIT;
     }
     long readyAt = Math.max(requestPace.readyAt(), tokenPace.readyAt());
+    if (deliveries.count() >= allowance.mostUndelivered()) {
+      readyAt = Math.max(readyAt, now + 1);
+    }
     for (Limit limit : Limit.ALL) {
-      Meter meter = meter(limit);
+      Meter meter = ownMeter(limit);
       long weight = limit.weight(tokens);
       if (weight > room(limit, now)) {
         readyAt = Math.max(readyAt, Math.max(now + 1, meter.nextReturn(now)));
@@ -167,7 +186,11 @@ public final class LeasedPermits implements Permits {
 
   private long room(Limit limit, long now) {
     long margin = limit == Limit.TOKENS_PER_MINUTE ? forecast.margin() : 0;
-    return allowance.granted().get(limit) - meter(limit).inUse(now) - margin;
+    return allowance.granted().get(limit) - ownMeter(limit).inUse(now) - margin;
+  }
+
+  private Meter ownMeter(Limit limit) {
+    return limit == Limit.REQUESTS_PER_SECOND ? creditedSecond : meter(limit);
   }
 
   private Meter meter(Limit limit) {
@@ -178,11 +201,13 @@ public final class LeasedPermits implements Permits {
     private final long tokens;
     private final long paced;
     private final long underLedger;
+    private final long takenAt;
     private final long validUntil;
     private Meter.@Nullable Cooling coolingTokens;
     private boolean finished;
 
-    Taken(long tokens, long paced, long underLedger, long validUntil) {
+    Taken(long tokens, long paced, long underLedger, long takenAt, long validUntil) {
+      this.takenAt = takenAt;
       this.tokens = tokens;
       this.paced = paced;
       this.underLedger = underLedger;
@@ -197,13 +222,17 @@ public final class LeasedPermits implements Permits {
     @Override
     public void delivered() {
       synchronized (LeasedPermits.this) {
-        startCooling(clock.getAsLong());
+        if (coolingTokens == null) {
+          long now = clock.getAsLong();
+          startCooling(now, roundTrips.creditAfter(now - takenAt));
+        }
       }
     }
 
-    private Meter.Cooling startCooling(long now) {
+    private Meter.Cooling startCooling(long now, long credit) {
       if (coolingTokens == null) {
         deliveries.arrived(underLedger, now);
+        creditedSecond.startCooling(1, now - credit);
         for (Limit limit : Limit.ON_REQUESTS) {
           meter(limit).settle(meter(limit).startCooling(1, now), 1, 1, now);
         }
@@ -218,7 +247,7 @@ public final class LeasedPermits implements Permits {
         if (!finished) {
           refused++;
           refusedShare = Math.min(1, refusedShare + NEWEST);
-          if (refusedShare > BRAKE_SHARE) {
+          if (refusedShare > (allowance.nearLimit() ? BRAKE_SHARE_NEAR_LIMIT : BRAKE_SHARE)) {
             requestPace.skip(BRAKE_TURNS, clock.getAsLong());
           }
         }
@@ -237,7 +266,7 @@ public final class LeasedPermits implements Permits {
         if (!finished) {
           finished = true;
           long now = clock.getAsLong();
-          meter(Limit.TOKENS_PER_MINUTE).settle(startCooling(now), tokens, counted, now);
+          meter(Limit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
           forecast.closed(tokens, counted);
           tokenPace.correct(counted - paced);
           meter(Limit.IN_FLIGHT).release(1);

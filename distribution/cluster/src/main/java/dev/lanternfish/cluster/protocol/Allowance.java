@@ -4,14 +4,31 @@ package dev.lanternfish.cluster.protocol;
  * What an owner may do with one gateway while its lease runs.
  *
  * @param granted the most permits that it may have in use
- * @param target its full share, which sets its pace in tokens
  * @param reach the most that its running totals may come to. This tells the keeper how much of a
  *     per-minute share a lost owner cannot have used
- * @param requestRate its pace in requests a second
+ * @param requestRate its pace in requests a second, as {@code tokenRate} is in tokens
+ * @param heaviestRequest the tokens of its full share
+ * @param nearLimit whether that pace is about where the gateway last refused
  * @param mostPerWrite how many requests it may gather for one write
+ * @param minRoundTripNanos how much sooner it may itself use a permit again
  */
 public record Allowance(
-    Amounts granted, Amounts target, Amounts reach, double requestRate, int mostPerWrite) {
+    Amounts granted,
+    Amounts reach,
+    double requestRate,
+    double tokenRate,
+    long heaviestRequest,
+    boolean nearLimit,
+    int mostPerWrite,
+    long minRoundTripNanos) {
   public static final Allowance NONE =
-      new Allowance(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 1);
+      new Allowance(Amounts.ZERO, Amounts.ZERO, 0, 0, Long.MAX_VALUE, false, 1, 0);
+
+  /**
+   * How many requests may be on their way at once. Only those can arrive after a lost owner's lease
+   * has ended, so the rest of its share comes back sooner.
+   */
+  public long mostUndelivered() {
+    return Math.max(16, granted.perSecond() / 3);
+  }
 }

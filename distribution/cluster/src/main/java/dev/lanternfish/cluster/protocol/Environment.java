@@ -20,6 +20,9 @@ public interface Environment {
   /** Does blocking work elsewhere. The future completes on the control thread. */
   <T> CompletableFuture<T> background(Supplier<T> work);
 
+  /** Whether the peer's address is one of this machine's, and nothing listens there. Blocks. */
+  boolean isVacant(Peer peer);
+
   /** Asks the keeper for the members' loads. Empty if it does not answer. Any thread may ask. */
   CompletableFuture<Map<String, Load>> loads(Peer keeper);
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public sealed interface Message {
    * From every node to the keeper.
    *
    * @param hearsKeeper whether answers reach the node; it is a member only while they do
+   * @param wantsLedger it waits for a new ledger, by which to prove that it sees the keeper's store
+   * @param replaces an earlier process of its name, which it knows to be dead
    * @param adopted the newest ledger it had a renewal from. It never again obeys an older one
    * @param settled the oldest ledger under which it sent a request that may still be on its way,
    *     else {@code adopted}
@@ -39,6 +42,9 @@ public sealed interface Message {
       Member member,
       Load load,
       boolean hearsKeeper,
+      boolean wantsLedger,
+      @Nullable Peer replaces,
+      Echo echo,
       long viewVersion,
       long adopted,
       long settled,
@@ -48,10 +54,23 @@ public sealed interface Message {
       implements Message {}
 
   /**
+   * The last renewal that a node took. It never again takes one that it asked for earlier.
+   *
+   * @param stamp a vote for the keeper, if the renewal was that keeper's, else {@code NEVER}
+   */
+  record Echo(long askedAt, long stamp) {
+    public static final Echo NONE = new Echo(Timing.NEVER, Timing.NEVER);
+  }
+
+  /**
    * The keeper's answer to a heartbeat. It replaces all of the node's allowances.
    *
+   * @param leaseNanos 0 from a keeper whose hold has run out, and that only asks for a vote
    * @param view null if the node's view is current
    * @param catalogInForce the newest catalog version whose quotas bind
+   * @param stamp a reading of the keeper's clock, for the next heartbeat to echo
+   * @param stalled the keeper cannot write to the store, and a coordinator that can should take
+   *     over
    */
   record Renewal(
       long askedAt,
@@ -59,7 +78,9 @@ public sealed interface Message {
       long leaseNanos,
       Map<String, Allowance> allowances,
       View.@Nullable Change view,
-      long catalogInForce)
+      long catalogInForce,
+      long stamp,
+      boolean stalled)
       implements Message {}
 
   /** From a coordinator that has taken over, so that nodes need not find that out in the store. */

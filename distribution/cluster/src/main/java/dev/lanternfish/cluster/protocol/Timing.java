@@ -22,22 +22,28 @@ public final class Timing {
   /** How often a keeper writes the next ledger when nothing has changed. */
   public static final long LEDGER_PERIOD = SECOND;
 
-  /** How long after it began a winning write a keeper's leases may run. */
+  /** How long a keeper's leases may run after it began a winning write, or asked for its votes. */
   public static final long HOLD = 6 * SECOND;
+
+  /** Votes prolong a hold only until this long after the last winning write began. */
+  public static final long LONG_HOLD = 60 * SECOND;
 
   /** A coordinator takes over from a keeper that is silent and has written nothing for so long. */
   public static final long TAKEOVER = LEDGER_PERIOD + 2 * HEARTBEAT;
 
-  /** It also takes over from one whose leases show that less than this is left of its hold. */
-  public static final long LAST_OF_HOLD = 2 * SECOND;
+  /** It also tries to take over from one that says that it has been trying to write for so long. */
+  public static final long STALLED_WRITE = 3 * SECOND;
 
   /**
    * An owner's lease, from when it asked. It outlasts a takeover, so that the rate does not dip.
    */
   public static final long QUOTA_LEASE = TAKEOVER + 4 * HEARTBEAT;
 
-  /** How long after a lease's end its requests can still arrive, with room for timers and drift. */
-  public static final long LAST_ARRIVAL = Permits.DELIVERY_TIMEOUT.toNanos() + 100 * MILLISECOND;
+  /** What two clocks can come to differ by during a lease, with room for timers. */
+  public static final long DRIFT = 100 * MILLISECOND;
+
+  /** How long after a lease's end its requests can still arrive. */
+  public static final long LAST_ARRIVAL = Permits.DELIVERY_TIMEOUT.toNanos() + DRIFT;
 
   /** How long one write's permits are kept for a lost owner, which may only be frozen. */
   public static final long LONGEST_FREEZE = 600 * SECOND;

@@ -8,10 +8,18 @@ package dev.lanternfish.cluster.protocol;
  * @param cooled those of them that can be used again
  * @param refused requests that met a rate-limit 429
  * @param waitingTokens the heaviest request that was turned down since the last report
+ * @param undelivered the requests that are now on their way
+ * @param answerBytes the size of the answers that it has stored
  */
 public record Usage(
-    Amounts spent, Amounts settled, Amounts cooled, long refused, long waitingTokens) {
-  public static final Usage NONE = new Usage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0);
+    Amounts spent,
+    Amounts settled,
+    Amounts cooled,
+    long refused,
+    long waitingTokens,
+    long undelivered,
+    long answerBytes) {
+  public static final Usage NONE = new Usage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0);
 
   public long inUse(Limit limit) {
     return spent.get(limit) - cooled.get(limit);

@@ -59,6 +59,11 @@ class GrantorTest implements Environment {
   }
 
   @Override
+  public boolean isVacant(Peer peer) {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<Map<String, Load>> loads(Peer keeper) {
     throw new UnsupportedOperationException();
   }

@@ -19,6 +19,10 @@ enum Bug {
   SETTLES_ONLY_DOWN,
   /** A permit gives back tokens that the gateway did count. */
   SETTLES_TOO_LOW,
+  /** A keeper that is left with a minority prolongs its hold. */
+  ONE_VOTE_IS_A_MAJORITY,
+  /** A new keeper takes the old one's hold to end soon, however few voters it has heard. */
+  SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS,
   /** ALTER GATEWAY returns at its commit. */
   ALTER_RETURNS_EARLY,
   /** The store lets a second writer win the same number. */

@@ -36,6 +36,8 @@ class FaultScheduleTest {
     "QUOTA_LEASE_FROM_RECEIPT, over the quota",
     "COOLING_NOT_REPORTED, is used after the faults",
     "SETTLES_TOO_LOW, tokens a minute",
+    "ONE_VOTE_IS_A_MAJORITY, over the quota",
+    "SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS, over the quota",
     "ALTER_RETURNS_EARLY, over the quota",
     "STATEMENT_LEASE_FROM_RECEIPT, after its statement ended",
     "TWO_WINNERS, an acknowledged commit is missing",

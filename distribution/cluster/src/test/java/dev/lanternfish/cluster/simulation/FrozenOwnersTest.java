@@ -69,13 +69,25 @@ class FrozenOwnersTest {
   }
 
   @Test
+  void aLateWriteStillCountsWhileItsOwnerRejoins() {
+    start(new Quota(20, NONE, NONE, NONE), 2);
+    for (int round = 0; round < 20; round++) {
+      owners().getFirst().freezesAtWriteUntil =
+          world.time.now() + 10 * SECOND + round * SECOND / 20;
+      world.time.runFor(20 * SECOND);
+    }
+    assertThat(busiest(SECOND)).isLessThanOrEqualTo(20);
+  }
+
+  @Test
   void nothingIsKeptForAnOwnerThatWasRestarted() {
     start(new Quota(20, NONE, NONE, NONE), 2);
     Machine owner = owners().getFirst();
     owner.kill(true);
     world.time.runFor(10 * SECOND);
     owner.start();
-    world.time.runFor(5 * SECOND);
+    // Long enough for it to warm up and take its shards back.
+    world.time.runFor(8 * SECOND);
 
     assertThat(rate()).isBetween(19.5, 20.0);
   }

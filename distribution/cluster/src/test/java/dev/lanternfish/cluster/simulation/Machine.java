@@ -3,6 +3,7 @@ package dev.lanternfish.cluster.simulation;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.InMemoryStore;
 
 /** A host: it outlives the processes that run on it, and has its own paths to the outside. */
 final class Machine {
@@ -17,14 +18,22 @@ final class Machine {
   /** Its worker's next write before then waits until then, with the lease already checked. */
   long freezesAtWriteUntil;
 
+  /** What each packet to or from the gateway takes at least. */
+  long distance;
+
+  /** If set, its next process is pointed at this and not at the cluster's store. */
+  InMemoryStore copyOfStore;
+
   private final World world;
   private Node node;
+  private String host;
   private int lives;
   private boolean poweredOff;
 
   Machine(World world, String name, Role role) {
     this.world = world;
     this.name = name;
+    this.host = name;
     this.role = role;
   }
 
@@ -45,10 +54,16 @@ final class Machine {
   void start() {
     if (!isUp()) {
       int port = world.time.chance(0.5) ? 1 : 2 + lives;
-      var peer = new Peer(name, ++lives, name, port);
+      var peer = new Peer(name, ++lives, host, port);
       node = new Node(world, this, new Member(peer, role, Member.State.ACTIVE, 0, 0));
       world.onStart(node);
     }
+  }
+
+  /** The next process starts on another host. */
+  void replace() {
+    kill(true);
+    host += "'";
   }
 
   /** Kills the process. Its peers hear of that from the kernel, unless the power went too. */

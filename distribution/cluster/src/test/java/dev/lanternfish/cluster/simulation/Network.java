@@ -1,8 +1,11 @@
 package dev.lanternfish.cluster.simulation;
 
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
@@ -12,6 +15,7 @@ import dev.lanternfish.cluster.protocol.Usage;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -97,7 +101,13 @@ final class Network {
     Node receiver = target.node();
     if (!target.refuses(to)) {
       receiver.after(
-          delay, () -> receiver.control.receive(from.member.peer(), plantBug(message, receiver)));
+          delay,
+          () -> {
+            receiver.control.receive(from.member.peer(), plantBug(message, receiver));
+            if (message instanceof Heartbeat beat) {
+              speakForAll(beat, receiver);
+            }
+          });
     } else {
       reset(from, to, delay);
     }
@@ -122,6 +132,23 @@ final class Network {
     };
   }
 
+  /** Lets one node's vote, or its adoption of a ledger, count for every member. */
+  private void speakForAll(Heartbeat beat, Node keeper) {
+    boolean votes = world.bug == Bug.ONE_VOTE_IS_A_MAJORITY;
+    if (!votes && world.bug != Bug.SUCCESSOR_DOES_NOT_WAIT_FOR_VOTERS) {
+      return;
+    }
+    for (Member member : keeper.control.members()) {
+      var echo = new Message.Echo(NEVER, votes ? beat.echo().stamp() : NEVER);
+      long adopted = votes ? 0 : beat.adopted();
+      keeper.control.receive(
+          member.peer(),
+          new Heartbeat(
+              NEVER, member, Load.NONE, false, false, null, echo, 0, adopted, 0, 0, List.of(),
+              Map.of()));
+    }
+  }
+
   private static Renewal lengthened(Renewal renewal, long nanos) {
     return new Renewal(
         renewal.askedAt(),
@@ -129,7 +156,9 @@ final class Network {
         renewal.leaseNanos() + nanos,
         renewal.allowances(),
         renewal.view(),
-        renewal.catalogInForce());
+        renewal.catalogInForce(),
+        renewal.stamp(),
+        renewal.stalled());
   }
 
   private static Heartbeat withoutCooling(Heartbeat beat) {
@@ -137,13 +166,23 @@ final class Network {
     usage.replaceAll(
         (_, real) -> {
           Amounts spent = real.spent();
-          return new Usage(spent, spent, spent, real.refused(), real.waitingTokens());
+          return new Usage(
+              spent,
+              spent,
+              spent,
+              real.refused(),
+              real.waitingTokens(),
+              real.undelivered(),
+              real.answerBytes());
         });
     return new Heartbeat(
         beat.askedAt(),
         beat.member(),
         beat.load(),
         beat.hearsKeeper(),
+        beat.wantsLedger(),
+        beat.replaces(),
+        beat.echo(),
         beat.viewVersion(),
         beat.adopted(),
         beat.settled(),

@@ -6,6 +6,7 @@ import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.keeper.LedgerLog;
 import dev.lanternfish.cluster.keeper.Quotas;
 import dev.lanternfish.cluster.node.ControlNode;
 import dev.lanternfish.cluster.protocol.Environment;
@@ -22,6 +23,9 @@ import java.util.function.Supplier;
 /** One process: the real control plane, on a clock of its own that starts anywhere and drifts. */
 final class Node implements Environment {
   private static final double MOST_DRIFT = 0.0005;
+
+  /** Short, so that a keeper can sleep until its next number is deleted. */
+  private static final int LEDGER_STRIDE = 16;
 
   final Machine machine;
   final Member member;
@@ -42,9 +46,15 @@ final class Node implements Environment {
     this.member = member;
     this.clockOrigin = world.time.between(0, 1_000_000 * SECOND);
     this.drift = world.time.random.nextDouble(-MOST_DRIFT, MOST_DRIFT);
-    this.store = world.store.seenFrom(this);
+    this.store = machine.copyOfStore == null ? world.store.seenFrom(this) : machine.copyOfStore;
     this.control =
-        new ControlNode(this, member, store, this::quotas, world.dealer, () -> Load.NONE);
+        new ControlNode(
+            this,
+            member,
+            new LedgerLog(this, store, LEDGER_STRIDE),
+            this::quotas,
+            world.dealer,
+            () -> Load.NONE);
     after(0, this::tick);
   }
 
@@ -119,6 +129,11 @@ final class Node implements Environment {
           after(world.store.latency(machine), outcome);
         });
     return result;
+  }
+
+  @Override
+  public boolean isVacant(Peer peer) {
+    return peer.host().equals(member.peer().host()) && peer.port() != member.peer().port();
   }
 
   @Override

@@ -129,7 +129,7 @@ final class QuotaCheck {
     return amount <= most;
   }
 
-  private void readCatalog() {
+  void readCatalog() {
     var setting = new Setting(Quotas.of(catalog.snapshot()), world.time.now());
     if (settings.isEmpty() || !setting.quota.equals(quota())) {
       settings.add(setting);

@@ -7,7 +7,9 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Quota;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -58,7 +60,11 @@ final class Schedule {
 
   /** Quickest on a virtual thread, from which handing over to a fiber costs least. */
   static Outcome run(long seed, Bug bug) {
-    return new Schedule(seed, bug).run();
+    try {
+      return new Schedule(seed, bug).run();
+    } catch (SqlException e) {
+      return new Outcome(seed, List.of(e.toString()), List.of(), 0);
+    }
   }
 
   private Outcome run() {
@@ -68,6 +74,9 @@ final class Schedule {
     var faults = new Faults(world);
     Sender.install(world, this::drawTokens, MILLISECOND);
     world.start(random.nextInt(1, 4), random.nextInt(1, 5));
+    if (isFar()) {
+      world.machines.forEach(machine -> machine.distance = world.time.between(0, 50) * MILLISECOND);
+    }
 
     world.time.runFor(2 * SECOND + binding.window / 2);
     faults.runFor(12 * SECOND + binding.window);
@@ -90,11 +99,23 @@ final class Schedule {
 
   private Quota drawQuota() {
     return switch (binding) {
-      case REQUESTS_PER_SECOND -> new Quota(random.nextLong(10, 70), NONE, NONE, NONE);
+      case REQUESTS_PER_SECOND ->
+          new Quota(
+              random.nextLong(10, 70),
+              NONE,
+              NONE,
+              NONE,
+              null,
+              Duration.ofMillis(isFar() ? 100 : 0));
       case IN_FLIGHT -> new Quota(NONE, NONE, NONE, random.nextLong(10, 300));
       case REQUESTS_PER_MINUTE -> new Quota(NONE, random.nextLong(60, 500), NONE, NONE);
       case TOKENS_PER_MINUTE -> new Quota(60, NONE, random.nextLong(2, 12) * 1_000_000, NONE);
     };
+  }
+
+  /** Each worker then has a distance of its own, and is credited with no more than that. */
+  private boolean isFar() {
+    return seed % 16 == 12;
   }
 
   private long drawTokens() {

@@ -23,6 +23,7 @@ final class Sender {
   private final LongSupplier sizes;
   private final long oneWay;
   private long nextTokens;
+  private boolean hasConnected;
 
   private Sender(World world, Node node, LongSupplier sizes, long oneWay) {
     this.world = world;
@@ -52,7 +53,10 @@ final class Sender {
       node.after(node.machine.idleUntil - time.now(), this::sendWhatIsAllowed);
       return;
     }
-    permits.setReachable(node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
+    // Only a worker that has been dealt in has a connection that could fail.
+    hasConnected |= permits.heaviestRequest() < Long.MAX_VALUE;
+    permits.setReachable(
+        !hasConnected || node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
     List<Request> gathered = new ArrayList<>();
     while (gathered.size() < permits.mostPerWrite()
         && permits.tryAcquire(nextTokens) instanceof Permit permit) {
@@ -107,6 +111,8 @@ final class Sender {
   }
 
   private long packetDelay() {
-    return node.machine.toGateway.delay(time.now()) + time.between(oneWay / 2, oneWay);
+    return node.machine.toGateway.delay(time.now())
+        + node.machine.distance
+        + time.between(oneWay / 2, oneWay);
   }
 }

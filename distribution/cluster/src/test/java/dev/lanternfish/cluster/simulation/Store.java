@@ -4,10 +4,10 @@ import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
 import dev.lanternfish.cluster.keeper.Ledger;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +26,7 @@ final class Store {
   private double flakiness;
   private long ledgerWrites;
   private long ledgerBytes;
+  private long ledgerListings;
 
   Store(World world) {
     this.world = world;
@@ -36,6 +37,12 @@ final class Store {
   /** The store without faults, for the checks. */
   ObjectStore truth() {
     return truth;
+  }
+
+  InMemoryStore copy() {
+    var copy = new InMemoryStore();
+    truth.list("").forEach(file -> copy.put(file.key(), truth.get(file.key()).orElseThrow()));
+    return copy;
   }
 
   void onCatalogWrite(Runnable observer) {
@@ -59,12 +66,17 @@ final class Store {
   }
 
   Optional<String> keeper() {
-    List<ObjectStore.Listed> ledgers = truth.list("keeper/");
-    return ledgers.isEmpty()
-        ? Optional.empty()
-        : truth
-            .get(ledgers.getLast().key())
-            .map(json -> Json.read(json, Ledger.class).keeper().name());
+    return newestLedger()
+        .flatMap(truth::get)
+        .map(json -> Sealed.read(json, Ledger.class, "ledger").keeper().name());
+  }
+
+  Optional<String> newestLedger() {
+    return truth.list("keeper/0").stream().map(ObjectStore.Listed::key).reduce((_, last) -> last);
+  }
+
+  long ledgerListings() {
+    return ledgerListings;
   }
 
   long ledgerWrites() {
@@ -84,7 +96,13 @@ final class Store {
 
       @Override
       public List<Listed> list(String prefix) {
+        ledgerListings += prefix.startsWith("keeper") ? 1 : 0;
         return request(node, () -> truth.list(prefix));
+      }
+
+      @Override
+      public Optional<Listed> stat(String key) {
+        return request(node, () -> truth.stat(key));
       }
 
       @Override

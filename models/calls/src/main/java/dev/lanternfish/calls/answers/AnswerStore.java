@@ -232,6 +232,7 @@ public final class AnswerStore implements AutoCloseable {
 
     private void write(List<Entry> entries) {
       if (!entries.isEmpty()) {
+        membership.noteAnswers(shelf.gateway(), Entry.size(entries));
         forwarder.forward(shelf, upkeep.writer.add(shelf.id(), entries), entries);
       }
     }

@@ -1,0 +1,125 @@
+package dev.lanternfish.cluster.keeper;
+
+import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.net.Peer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses one gateway's owners. In the end the choice depends on names alone, so a worker that
+ * restarts takes up its old place. But each move of shards costs some quota and a load from the
+ * store, so while requests flow it gets there in steps.
+ */
+final class Owners {
+  /** How long a worker is a member before it takes shards from owners that are busy. */
+  private static final long WARM_AFTER = 5 * SECOND;
+
+  private static final long BUSY_FOR = 2 * SECOND;
+  private static final long STEP = SECOND;
+
+  /** A step adds one owner for so many that there are. */
+  private static final int OWNERS_PER_NEWCOMER = 8;
+
+  private static final long FIRST_TRIAL_GAP = 4 * SECOND;
+  private static final long LONGEST_TRIAL_GAP = 32 * SECOND;
+
+  /**
+   * An active worker.
+   *
+   * @param since when it became a member
+   * @param reachesGateway true also if it has not tried
+   */
+  record Candidate(Peer peer, long since, boolean reachesGateway) {}
+
+  private record Ranked(long rank, Candidate candidate) {}
+
+  private final String gateway;
+  private final Map<Peer, Long> cutOffSince = new HashMap<>();
+  private final Set<Peer> dealtOut = new HashSet<>();
+  private Set<Peer> current;
+  private long sentAt = NEVER;
+  private long stepAt = NEVER;
+  private long trialAt = NEVER;
+  private long trialGap = FIRST_TRIAL_GAP;
+
+  Owners(String gateway, List<Peer> inherited) {
+    this.gateway = gateway;
+    this.current = Set.copyOf(inherited);
+  }
+
+  /** An owner has sent requests, which it does only on a connection that is ready. */
+  void sent(long now) {
+    sentAt = now;
+  }
+
+  List<Peer> choose(int count, List<Candidate> workers, long now) {
+    List<Candidate> ranked =
+        workers.stream()
+            .map(each -> new Ranked(Deal.hash(gateway + "/" + each.peer().name()), each))
+            .sorted(Comparator.comparingLong(Ranked::rank))
+            .map(Ranked::candidate)
+            .toList();
+    noteWhoIsCutOff(ranked, now);
+    List<Candidate> able = ranked.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
+    if (able.isEmpty()) {
+      able =
+          ranked.stream().anyMatch(this::owns)
+              ? ranked.stream().filter(this::owns).toList()
+              : ranked;
+    }
+    long staying = able.stream().filter(this::owns).count();
+    boolean inSteps = now - sentAt < BUSY_FOR && 2 * staying >= Math.min(count, able.size());
+    List<Peer> chosen =
+        (inSteps ? nextStep(count, able, staying, now) : able)
+            .stream().limit(count).map(Candidate::peer).toList();
+    current = Set.copyOf(chosen);
+    return chosen;
+  }
+
+  private List<Candidate> nextStep(int count, List<Candidate> able, long staying, long now) {
+    List<Candidate> newcomers =
+        able.stream()
+            .filter(each -> owns(each) || now - each.since() >= WARM_AFTER)
+            .limit(count)
+            .filter(each -> !owns(each))
+            .limit(now - stepAt < STEP ? 0 : Math.max(1, staying / OWNERS_PER_NEWCOMER))
+            .toList();
+    stepAt = newcomers.isEmpty() ? stepAt : now;
+    return able.stream().filter(each -> owns(each) || newcomers.contains(each)).toList();
+  }
+
+  /**
+   * An owner that cannot reach the gateway is dealt out once another has. If none does, the gateway
+   * is likely down for all, and others are tried only one at a time, ever more rarely.
+   */
+  private void noteWhoIsCutOff(List<Candidate> ranked, long now) {
+    List<Peer> cutOff =
+        ranked.stream().filter(each -> !each.reachesGateway()).map(Candidate::peer).toList();
+    cutOffSince.keySet().retainAll(Set.copyOf(cutOff));
+    dealtOut.retainAll(cutOffSince.keySet());
+    if (sentAt > trialAt) {
+      trialAt = NEVER;
+      trialGap = FIRST_TRIAL_GAP / 2;
+    }
+    for (Peer peer : cutOff) {
+      long since = cutOffSince.computeIfAbsent(peer, _ -> now);
+      if (!current.contains(peer) || sentAt > since) {
+        dealtOut.add(peer);
+      } else if (now - trialAt >= trialGap && dealtOut.add(peer)) {
+        trialAt = now;
+        trialGap = Math.min(LONGEST_TRIAL_GAP, 2 * trialGap);
+      }
+    }
+  }
+
+  private boolean owns(Candidate candidate) {
+    return current.contains(candidate.peer());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.lanternfish.cluster.keeper;
+
+import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
+import static dev.lanternfish.cluster.protocol.Timing.HOLD;
+import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
+
+import dev.lanternfish.cluster.protocol.Message.Heartbeat;
+import dev.lanternfish.net.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the holds of earlier keepers end. They can go on collecting votes until half of their voters
+ * have adopted this keeper's ledger, or are known to be dead.
+ */
+final class Succession {
+  private final long firstLedger;
+  private final List<Peer> voters;
+  private final List<Peer> unheard;
+  private long oldHoldEnd;
+
+  /**
+   * @param seenAt a time by which the ledger before {@code first} had been written
+   */
+  Succession(Ledger first, long seenAt) {
+    firstLedger = first.number();
+    voters = first.voters();
+    unheard = new ArrayList<>(voters);
+    oldHoldEnd = seenAt + (voters.isEmpty() ? HOLD : LONG_HOLD + 2 * DRIFT);
+  }
+
+  /** No two live processes have one address, so a new one speaks for the voter that had it. */
+  void heard(Heartbeat beat, long now) {
+    Peer peer = beat.member().peer();
+    if (now < oldHoldEnd
+        && beat.adopted() >= firstLedger
+        && unheard.removeIf(voter -> voter.hasAddressOf(peer) || voter.equals(beat.replaces()))
+        && isFenced()) {
+      oldHoldEnd = Math.min(oldHoldEnd, now + HOLD);
+    }
+  }
+
+  /** When the last lease that an earlier keeper can give ends. It only ever moves earlier. */
+  long oldHoldEnd() {
+    return oldHoldEnd;
+  }
+
+  /** The voters that the next ledger must keep, or null if it is free to change them. */
+  @Nullable List<Peer> inheritedVoters(long now) {
+    return isFenced() || now >= oldHoldEnd ? null : voters;
+  }
+
+  /** Those that may still follow an earlier keeper. */
+  List<Peer> stragglers(long now) {
+    return now < oldHoldEnd ? unheard : List.of();
+  }
+
+  private boolean isFenced() {
+    return 2 * unheard.size() <= voters.size();
+  }
+}
