@@ -76,7 +76,7 @@ public final class BinaryCopy {
           readRow();
         }
       } catch (EOFException _) {
-        throw malformed("the data ends without its trailer");
+        throw malformed("the data ends in the middle of it");
       } catch (IOException e) {
         throw new SqlException(SqlState.IO_ERROR, "COPY failed: " + e.getMessage(), e);
       }
@@ -92,7 +92,9 @@ public final class BinaryCopy {
 
     private void readRow() throws IOException {
       row++;
-      int fields = in.readShort();
+      int high = in.read();
+      // Some drivers send no trailer, and PostgreSQL asks for none.
+      int fields = high < 0 ? END : (short) (high << Byte.SIZE | in.readUnsignedByte());
       if (fields == END) {
         ended = true;
         if (in.read() >= 0) {

@@ -128,14 +128,14 @@ class ForeignParquetTest {
   }
 
   @Test
-  void filesAreUnitedByNameAndOnlyAStructThatIsReadFails() throws SQLException {
+  void filesAreUnitedByName() throws SQLException {
     duckdb("COPY (SELECT 1 AS id, {'a': 1} AS nested) TO '%s/a.parquet'".formatted(directory));
     duckdb("COPY (SELECT 'b' AS word, 5000000000 AS id) TO '%s/b.parquet'".formatted(directory));
     ScanSource source = warehouse.files("parquet", directory);
 
     assertThat(warehouse.read(new Scan(source, List.of(0, 2), null)))
         .containsExactly(row(1L, null), row(5_000_000_000L, "b"));
-    assertFails(() -> warehouse.read(source), SqlState.FEATURE_NOT_SUPPORTED, "\"nested\"");
+    assertThat(warehouse.read(source).getFirst()).isEqualTo(row(1L, "{\"a\": 1}", null));
 
     duckdb("COPY (SELECT 'x' AS id) TO '%s/c.parquet'".formatted(directory));
     assertFails(

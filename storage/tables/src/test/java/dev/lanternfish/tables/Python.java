@@ -11,7 +11,13 @@ final class Python {
   private Python() {}
 
   static String run(Path directory, String script) throws IOException, InterruptedException {
-    Path python = Path.of(System.getProperty("user.home"), ".cache/lanternfish/tools/bin/python");
+    return run("tools", directory, script);
+  }
+
+  static String run(String environment, Path directory, String script)
+      throws IOException, InterruptedException {
+    Path python =
+        Path.of(System.getProperty("user.home"), ".cache/lanternfish", environment, "bin/python");
     ProcessBuilder command =
         new ProcessBuilder(python.toString(), "-W", "ignore", "-c", script)
             .directory(directory.toFile())

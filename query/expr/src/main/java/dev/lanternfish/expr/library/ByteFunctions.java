@@ -4,14 +4,16 @@ import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.ByteText;
+import dev.lanternfish.expr.format.Encodings;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
-import dev.lanternfish.expr.value.Texts;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -46,8 +48,8 @@ final class ByteFunctions {
     library.add("encode(bytea, text) text", row -> encode(row.bytes(0), row.text(1)));
     library.add(
         "decode(text, text) bytea", row -> Slices.wrappedBuffer(decode(row.text(0), row.text(1))));
-    library.add("convert_to(text, name) bytea", ByteFunctions::utf8);
-    library.add("convert_from(bytea, name) text", row -> Texts.checkUtf8(utf8(row)).toStringUtf8());
+    library.add("convert_to(text, name) bytea", ByteFunctions::convertTo);
+    library.add("convert_from(bytea, name) text", ByteFunctions::convertFrom);
   }
 
   private static int byteAt(Slice bytes, int index) {
@@ -89,10 +91,36 @@ final class ByteFunctions {
     }
   }
 
-  private static Slice utf8(Row row) {
-    if (!row.text(1).matches("(?i)utf-?8")) {
-      throw SqlException.unsupported("an encoding other than UTF8");
+  private static Slice convertTo(Row row) {
+    try {
+      return Slices.wrappedHeapBuffer(
+          charset(row).newEncoder().encode(CharBuffer.wrap(row.text(0))));
+    } catch (CharacterCodingException _) {
+      throw new SqlException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          "a character has no equivalent in encoding \"" + row.text(1) + "\"");
     }
-    return Values.encode(row.value(0));
+  }
+
+  private static String convertFrom(Row row) {
+    try {
+      String text =
+          charset(row).newDecoder().decode(((Slice) row.value(0)).toByteBuffer()).toString();
+      if (text.indexOf(0) < 0) {
+        return text;
+      }
+    } catch (CharacterCodingException _) {
+      // Reported as a zero byte is.
+    }
+    throw new SqlException(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"" + row.text(1) + "\"");
+  }
+
+  private static Charset charset(Row row) {
+    return Encodings.named(row.text(1))
+        .filter(Charset::canEncode)
+        .orElseThrow(
+            () -> Errors.invalidParameter("invalid encoding name \"" + row.text(1) + "\""));
   }
 }

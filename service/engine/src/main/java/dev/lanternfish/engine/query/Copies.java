@@ -8,6 +8,7 @@ import dev.lanternfish.engine.ddl.TableAlterations;
 import dev.lanternfish.pgwire.BinaryCopy;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Format;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
@@ -16,6 +17,7 @@ import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.copy.CopyFormat;
+import dev.lanternfish.tables.copy.ParquetExport;
 import io.trino.spi.Page;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -23,8 +25,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** COPY, from and to the client or a file on the server. */
@@ -46,6 +50,11 @@ public final class Copies {
 
   /** Returns the command's tag. */
   public String from(UtilityStatement.CopyFrom copy) {
+    if (isParquet(copy.options(), copy.path())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY does not load Parquet; use INSERT INTO ... SELECT * FROM read_parquet(...)");
+    }
     Table table = scope.transaction().table(scope.names().require(copy.table()));
     List<TableColumn> targets = columns(table, copy.columns());
     List<Column> columns = targets.stream().map(TableColumn::column).toList();
@@ -62,6 +71,9 @@ public final class Copies {
       long rows = new Writes(scope).append(table, load.query(), Map.of(INPUT, pages));
       // An end-of-data marker may come before the end of the stream, which can still be a failure.
       input.transferTo(OutputStream.nullOutputStream());
+      text.ifPresent(
+          format ->
+              format.rejected().report().forEach(line -> scope.caller().notice(Notice.of(line))));
       return tag(rows);
     } catch (IOException e) {
       throw failure(e);
@@ -70,8 +82,12 @@ public final class Copies {
 
   /** Returns the command's tag. */
   public String to(UtilityStatement.CopyTo copy) {
-    Optional<CopyFormat> text = textFormat(copy.options());
-    Encoding encoding = text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
+    boolean parquet = isParquet(copy.options(), copy.path());
+    Optional<CopyFormat> text = parquet ? Optional.empty() : textFormat(copy.options());
+    Encoding encoding =
+        parquet
+            ? ParquetExport::write
+            : text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
 
     Result.Rows rows = new Queries(scope).select(copy.query(), Long.MAX_VALUE);
     try {
@@ -114,6 +130,18 @@ public final class Copies {
     }
     RelationCommands.requireDistinct(names);
     return names.stream().map(name -> TableAlterations.column(table, name)).toList();
+  }
+
+  /** With no format given, the file's name decides. */
+  private static boolean isParquet(Map<String, String> options, @Nullable String path) {
+    boolean named = path != null && path.toLowerCase(Locale.ROOT).endsWith(".parquet");
+    if (!options.getOrDefault("format", named ? "parquet" : "").equalsIgnoreCase("parquet")) {
+      return false;
+    }
+    if (!Set.of("format").containsAll(options.keySet())) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "COPY's parquet format takes no other option");
+    }
+    return true;
   }
 
   /** Empty for the binary format, which has no options. */

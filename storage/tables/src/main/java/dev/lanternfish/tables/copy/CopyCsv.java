@@ -22,7 +22,7 @@ final class CopyCsv implements Lines {
   private final char quote;
   private final Set<Integer> forceNull;
   private final Set<Integer> forceNotNull;
-  private final Lines lines;
+  private final CsvLines lines;
   private long endMarkerLine;
   private boolean ended;
 
@@ -41,6 +41,10 @@ final class CopyCsv implements Lines {
             index ->
                 index >= count || !KEEP_SPACES.contains(Category.of(columns.get(index).type())));
     lines = CsvLines.open(input, options, expected, this::meaning);
+  }
+
+  TextOptions settle(TextOptions options) {
+    return lines.settle(options);
   }
 
   private @Nullable String meaning(long line, int index, String text, boolean quoted) {

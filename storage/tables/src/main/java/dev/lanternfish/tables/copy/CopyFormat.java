@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.text.EscapedLines;
+import dev.lanternfish.tables.text.FieldParser;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.LinePages;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Lookahead;
+import dev.lanternfish.tables.text.RejectedRows;
 import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.tables.text.Unpacking;
 import io.trino.spi.connector.SourcePage;
 import java.io.InputStream;
 import java.time.ZoneId;
@@ -33,33 +37,27 @@ import org.jspecify.annotations.Nullable;
 public final class CopyFormat {
   private final TextOptions options;
   private final boolean csv;
+  private final RejectedRows rejected;
 
   private CopyFormat(TextOptions options, boolean csv) {
     this.options = options;
     this.csv = csv;
+    this.rejected = RejectedRows.of(options);
   }
 
   /** Checks COPY's options, whose names are in lower case. A bare option's value is "true". */
   public static CopyFormat of(Map<String, String> values, ZoneId zone) {
     TextOptions options = new TextOptions(values, zone);
-    refuse(options, "COPY", "default", "on_error", "reject_limit", "log_verbosity");
+    refuse(options, "COPY", "default");
     CopyFormat format =
         switch (options.text("format", "text").toLowerCase(Locale.ROOT)) {
-          case "text" ->
-              new CopyFormat(
-                  options.allowing(
-                      "format", "delimiter", "null", "header", "encoding", "freeze", "date_order"),
-                  false);
+          case "text" -> new CopyFormat(allowing(options), false);
           case "csv" ->
               new CopyFormat(
-                  options.allowing(
-                      "format",
-                      "delimiter",
-                      "null",
-                      "header",
-                      "encoding",
-                      "freeze",
-                      "date_order",
+                  allowing(
+                      options,
+                      "footer",
+                      "sheet",
                       "quote",
                       "escape",
                       "force_quote",
@@ -69,16 +67,33 @@ public final class CopyFormat {
                       "spaces"),
                   true);
           case "binary" -> throw SqlException.unsupported("COPY's binary format");
-          default -> throw TextOptions.invalid("format", "must be text, csv or binary");
+          default -> throw TextOptions.invalid("format", "must be text, csv, binary or parquet");
         };
     format.check();
     return format;
   }
 
+  private static TextOptions allowing(TextOptions options, String... own) {
+    return options.allowing(
+        ObjectArrays.concat(
+            new String[] {
+              "format",
+              "delimiter",
+              "null",
+              "header",
+              "encoding",
+              "freeze",
+              "date_order",
+              "decimal",
+              "on_error",
+              "reject_limit",
+              "log_verbosity"
+            },
+            own,
+            String.class));
+  }
+
   private void check() {
-    if (options.character("escape", quote()) != quote()) {
-      throw SqlException.unsupported("a COPY escape other than the quote");
-    }
     String reserved = nullText() + (csv ? quote() : "\\.abcdefghijklmnopqrstuvwxyz0123456789");
     if (reserved.indexOf(delimiter()) >= 0) {
       throw TextOptions.invalid(
@@ -93,15 +108,8 @@ public final class CopyFormat {
   /** Reads lazily, and leaves the input open. An error names the line, the column and the cause. */
   public PageSource reader(InputStream input, List<TableColumn> targets) {
     refuse(options, "COPY FROM", "force_quote");
-    List<Column> columns = targets.stream().map(TableColumn::column).toList();
     Supplier<LinePages> pages =
-        Suppliers.memoize(
-            () ->
-                new LinePages(
-                    dataLines(input, columns),
-                    targets,
-                    IntStream.range(0, columns.size()).boxed().toList(),
-                    options));
+        Suppliers.memoize(() -> pages(Unpacking.only(input, options), targets));
     return new PageSource() {
       @Override
       public @Nullable SourcePage next() {
@@ -113,12 +121,30 @@ public final class CopyFormat {
     };
   }
 
+  /** The rows that the reader has left out under ON_ERROR. */
+  public RejectedRows rejected() {
+    return rejected;
+  }
+
   public CopyWriter writer(List<Column> columns) {
+    if (options.character("quote", '"') != options.character("escape", quote())) {
+      throw SqlException.unsupported("COPY TO with an escape other than the quote");
+    }
     if (!options.charset().equals(UTF_8)) {
       throw SqlException.unsupported("COPY TO in an encoding other than UTF8");
     }
     refuse(
-        options, "COPY TO", "force_null", "force_not_null", "date_order", "empty_rows", "spaces");
+        options,
+        "COPY TO",
+        "force_null",
+        "force_not_null",
+        "date_order",
+        "empty_rows",
+        "spaces",
+        "decimal",
+        "footer",
+        "sheet",
+        "on_error");
     if (mustMatchHeader()) {
       throw SqlException.unsupported("HEADER MATCH in COPY TO");
     }
@@ -133,16 +159,28 @@ public final class CopyFormat {
     }
   }
 
-  private Lines dataLines(InputStream input, List<Column> columns) {
+  private LinePages pages(InputStream input, List<TableColumn> targets) {
+    List<Column> columns = targets.stream().map(TableColumn::column).toList();
     Lines lines =
         csv
             ? new CopyCsv(input, options, this, columns)
             : new EscapedLines(options.decode(input), delimiter(), nullText());
+    TextOptions settled = lines instanceof CopyCsv found ? found.settle(options) : options;
     if (hasHeader()) {
       lines = CopyHeader.skip(new Lookahead(lines), columns, mustMatchHeader());
     }
     // Where a row has one column, an empty line is a row.
-    return columns.size() > 1 ? lines.without(line -> line.isBlank() || isSkipped(line)) : lines;
+    if (columns.size() > 1) {
+      lines = lines.without(line -> line.isBlank() || isSkipped(line));
+      lines = csv ? lines.withoutFooter(options) : lines;
+    }
+    return new LinePages(
+        lines,
+        targets,
+        IntStream.range(0, columns.size()).boxed().toList(),
+        settled,
+        FieldParser.Types.DECLARED,
+        rejected);
   }
 
   /** Delimiters alone are a row of NULLs to PostgreSQL, and an empty row to a spreadsheet. */
@@ -170,7 +208,7 @@ public final class CopyFormat {
   }
 
   char quote() {
-    return options.character("quote", '"');
+    return options.quote();
   }
 
   String nullText() {

@@ -57,11 +57,22 @@ final class CopyHeader {
       }
     }
     lines.skipThrough(header.number());
+    List<String> named = header.names();
+    Lines rows =
+        lines.without(
+            line -> {
+              if (line.repeats(named)) {
+                throw Line.malformed(
+                    line.number(),
+                    "this is the header again; load each of the joined files by itself");
+              }
+              return false;
+            });
     if (header.equals(written)) {
-      return lines;
+      return rows;
     }
     // The header ends with a delimiter, so the rows may too.
     return () ->
-        lines.next() instanceof Line line ? line.withoutEmptyFieldsAfter(names.size()) : null;
+        rows.next() instanceof Line line ? line.withoutEmptyFieldsAfter(names.size()) : null;
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.files;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -11,58 +13,112 @@ import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file of which nothing is known beforehand. */
 final class CsvFile implements TextFile {
-  private final Lookahead lines;
+  private static final int ROWS_TO_JUDGE_HEADER = 100;
+
+  private final Lines lines;
+  private final TextOptions settled;
   private final List<String> names = new ArrayList<>();
   private final long headerLine;
 
   CsvFile(InputStream input, TextOptions options) {
     String nullText = options.text("null", "");
-    String quote = String.valueOf(options.character("quote", '"'));
+    String quote = String.valueOf(options.quote());
     long skip = options.count("skip", 0);
     boolean hasHeader = options.flag("header", true);
-    lines =
-        new Lookahead(
-            CsvLines.open(
-                    input,
-                    options,
-                    new CsvLines.Expected(hasHeader, width -> width > 1, _ -> true),
-                    (line, index, text, quoted) -> {
-                      if (!quoted && text.stripLeading().startsWith(quote)) {
-                        throw Line.malformed(
-                            line, "field " + (index + 1) + " has a space before its opening quote");
-                      }
-                      return !quoted && text.equals(nullText) ? null : text;
-                    })
-                .without(line -> line.number() <= skip || line.filledFields() == 0));
-    List<Line> sample = lines.sample();
-    Line first = sample.isEmpty() ? new Line(0, List.of()) : sample.getFirst();
-    if (hasHeader) {
-      Line header = sample.stream().filter(line -> !line.isTitle()).findFirst().orElse(first);
-      if (!options.has("header")
-          && header.names().stream()
-              .anyMatch(name -> !TypeGuess.ofField(name).equals(SqlType.TEXT))) {
-        throw Line.malformed(
-            header.number(),
-            "this looks like data, not column names; say which with header => false or header => true");
-      }
+    CsvLines records =
+        CsvLines.open(
+            input,
+            options,
+            new CsvLines.Expected(hasHeader, width -> width > 1, _ -> true),
+            (line, index, text, quoted) -> {
+              if (!quoted && text.stripLeading().startsWith(quote)) {
+                throw Line.malformed(
+                    line, "field " + (index + 1) + " has a space before its opening quote");
+              }
+              return !quoted && text.equals(nullText) ? null : text;
+            });
+    settled = records.settle(options);
+    Lookahead ahead =
+        new Lookahead(records.without(line -> line.number() <= skip || line.isEmpty()));
+    List<Line> sample = ahead.sample();
+    Lines rows = ahead;
+    if (hasHeader && !sample.isEmpty()) {
+      Line header = header(sample, options);
+      List<String> written = header.withoutEmptyFieldsAfter(0).names();
       headerLine = header.number();
-      lines.skipThrough(headerLine);
-      name(header.withoutEmptyFieldsAfter(0).names());
+      ahead.skipThrough(headerLine);
+      boolean wide = written.size() == 1 && sample.stream().anyMatch(line -> !line.isTitle());
+      name(wide ? header.names() : written);
+      rows = ahead.without(line -> line.repeats(written));
     } else {
-      headerLine = first.number();
-      name(Collections.nCopies(first.fields().size(), ""));
+      headerLine = sample.isEmpty() ? 0 : sample.getFirst().number();
+      name(Collections.nCopies(sample.isEmpty() ? 0 : sample.getFirst().fields().size(), ""));
     }
+    lines = names.size() > 1 ? rows.withoutFooter(options) : rows;
   }
 
+  /** A line with only its first cell filled is passed over as a title, but only on evidence. */
+  private static Line header(List<Line> sample, TextOptions options) {
+    Line first = sample.getFirst();
+    Line header = sample.stream().filter(line -> !line.isTitle()).findFirst().orElse(first);
+    if (!options.has("header")
+        && header.names().stream()
+            .anyMatch(name -> !TypeGuess.ofField(name).equals(SqlType.TEXT))) {
+      throw Line.malformed(
+          header.number(),
+          "this looks like data, not column names; say which with header => false or header => true");
+    }
+    int index = sample.indexOf(header);
+    boolean afterGap = header.number() - first.number() > index;
+    if (index == 0
+        || afterGap
+        || namesTypedColumn(header, sample.subList(index + 1, sample.size()))) {
+      return header;
+    }
+    if (options.has("header") || options.has("skip")) {
+      return first;
+    }
+    throw Line.malformed(
+        first.number(),
+        "this may be the header or a title; if a title, leave it out with skip => "
+            + (header.number() - 1)
+            + ", and if the header, give "
+            + (first.fields().size() == 1
+                ? "a delimiter that the file does not use"
+                : "header => true"));
+  }
+
+  private static boolean namesTypedColumn(Line header, List<Line> rows) {
+    for (int column = 0; column < header.fields().size(); column++) {
+      TypeGuess guess = new TypeGuess();
+      for (Line row : Iterables.limit(rows, ROWS_TO_JUDGE_HEADER)) {
+        guess.addField(column < row.fields().size() ? row.fields().get(column) : null);
+      }
+      if (!guess.type().equals(SqlType.TEXT)
+          && TypeGuess.ofField(header.names().get(column)).equals(SqlType.TEXT)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public TextOptions options() {
+    return settled;
+  }
+
+  /** A name that comes again, as Jira writes a list, is numbered. */
   private void name(List<String> header) {
+    Set<String> taken = new HashSet<>(header);
     for (String written : header) {
       String name = written.isEmpty() ? "column" + (names.size() + 1) : written;
       if (name.indexOf(0) >= 0) {
@@ -72,16 +128,8 @@ final class CsvFile implements TextFile {
                 + (names.size() + 1)
                 + " is invalid in the file's encoding; name another with encoding => 'WIN1252'");
       }
-      if (names.contains(name)) {
-        throw Line.malformed(
-            headerLine,
-            "columns "
-                + (names.indexOf(name) + 1)
-                + " and "
-                + (names.size() + 1)
-                + " have the same name");
-      }
-      names.add(name);
+      names.add(names.contains(name) ? FileNaming.unused(name, taken) : name);
+      taken.add(names.getLast());
     }
   }
 
@@ -102,12 +150,18 @@ final class CsvFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns) {
-    int[] positions = columns.stream().mapToInt(column -> names.indexOf(column.name())).toArray();
-    if (!names.isEmpty()
-        && (names.size() != columns.size()
-            || Arrays.stream(positions).anyMatch(position -> position < 0))) {
+  public Lines lines(List<Column> columns, int ofFirstFile) {
+    List<String> all = Lists.transform(columns, Column::name);
+    List<String> first = all.subList(0, ofFirstFile);
+    int[] positions = all.stream().mapToInt(names::indexOf).toArray();
+    // An export may gain or lose columns. One that does both is more likely another kind of file.
+    if (!names.containsAll(first) && !first.containsAll(names)) {
       throw Line.malformed(headerLine, "the header does not have the columns of the other files");
+    }
+    if (!all.containsAll(names)) {
+      throw Line.malformed(
+          headerLine,
+          "the header has a column that none of the sampled files has; raise sample_rows");
     }
     return () -> {
       Line line = next();
@@ -116,7 +170,7 @@ final class CsvFile implements TextFile {
       }
       List<@Nullable String> fields = new ArrayList<>(positions.length);
       for (int i = 0; i < positions.length; i++) {
-        String field = line.fields().get(positions[i]);
+        String field = positions[i] < 0 ? null : line.fields().get(positions[i]);
         // Some programs quote every field, and an empty number is still no number.
         fields.add("".equals(field) && columns.get(i).type().kind() != Kind.TEXT ? null : field);
       }

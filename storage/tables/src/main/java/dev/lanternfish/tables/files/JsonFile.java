@@ -10,8 +10,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.expr.Category;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** JSON objects, one after another or in an array. Each is a row, and each of its keys a column. */
@@ -34,10 +38,17 @@ final class JsonFile implements TextFile {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
+  private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
+
+  /** An escaped zero, or an escaped backslash that must not be taken for the start of one. */
+  private static final Pattern ESCAPES = Pattern.compile("\\\\(?:\\\\|u0000)");
+
   private final JsonParser parser;
+  private final TextOptions options;
   private long line;
 
   JsonFile(InputStream input, TextOptions options) {
+    this.options = options;
     try {
       parser = MAPPER.createParser(options.decode(input));
     } catch (IOException e) {
@@ -62,7 +73,12 @@ final class JsonFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns) {
+  public TextOptions options() {
+    return options;
+  }
+
+  @Override
+  public Lines lines(List<Column> columns, int ofFirstFile) {
     return () -> {
       Map<String, JsonNode> object = next();
       if (object == null) {
@@ -74,10 +90,7 @@ final class JsonFile implements TextFile {
         if (value == null || value.isNull()) {
           fields.add(null);
         } else {
-          fields.add(
-              value.isTextual() && column.type().kind() != Kind.JSONB
-                  ? value.textValue()
-                  : value.toString());
+          fields.add(field(value, column));
         }
       }
       if (!object.isEmpty()) {
@@ -89,6 +102,34 @@ final class JsonFile implements TextFile {
       }
       return new Line(line, fields);
     };
+  }
+
+  private String field(JsonNode value, Column column) {
+    Kind kind = column.type().kind();
+    if (kind == Kind.JSONB) {
+      return storable(
+          ESCAPES
+              .matcher(value.toString())
+              .replaceAll(escape -> escape.group().length() > 2 ? "\uFFFD" : "$0"));
+    }
+    boolean quoted = Category.of(column.type()) != Category.NUMBER && kind != Kind.BOOLEAN;
+    if (kind != Kind.TEXT && value.isTextual() != quoted) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
+              .formatted(line, column.name(), column.type()));
+    }
+    return storable(value.isTextual() ? value.textValue() : value.toString());
+  }
+
+  /** JSON can escape a zero or half of a character, which text cannot hold. */
+  private static String storable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == 0 || Character.isSurrogate(text.charAt(i))) {
+        return UNSTORABLE.matcher(text).replaceAll("\uFFFD");
+      }
+    }
+    return text;
   }
 
   private @Nullable Map<String, JsonNode> next() {
@@ -107,7 +148,7 @@ final class JsonFile implements TextFile {
       }
       Map<String, JsonNode> object = new LinkedHashMap<>();
       for (Map.Entry<String, JsonNode> member : MAPPER.<JsonNode>readTree(parser).properties()) {
-        if (object.put(Line.name(member.getKey()), member.getValue()) != null) {
+        if (object.put(Line.name(storable(member.getKey())), member.getValue()) != null) {
           throw Line.malformed(line, "two keys differ only in case");
         }
       }

@@ -1,8 +1,11 @@
 package dev.lanternfish.tables.files;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
@@ -19,17 +22,23 @@ import dev.lanternfish.tables.parquet.RowGroupMetrics;
 import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.parquet.metadata.BlockMetadata;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.iceberg.expressions.Expression;
 
 /** Scans of read_parquet. Columns are matched across files by name. */
 public final class ParquetScanner implements Scanner {
   private static final int PARALLEL_FOOTERS = 16;
+  private static final int BIGINT_DIGITS = 19;
   private static final List<SqlType> INTEGERS =
       List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT);
   private static final List<SqlType> FLOATS = List.of(SqlType.REAL, SqlType.DOUBLE);
@@ -44,22 +53,28 @@ public final class ParquetScanner implements Scanner {
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
   public ScanSource.Files describe(String path, List<ScanSource.File> files) {
-    List<List<Column>> perFile = eachFile(files, this::columns);
-    Map<String, Column> columns = new LinkedHashMap<>();
+    List<List<Seen>> perFile = eachFile(files, this::columns);
+    Map<String, Seen> seen = new LinkedHashMap<>();
     for (int i = 0; i < files.size(); i++) {
       String uri = files.get(i).uri();
       perFile
           .get(i)
           .forEach(
-              column ->
-                  columns.merge(column.name(), column, (known, next) -> wider(known, next, uri)));
+              next -> seen.merge(next.column.name(), next, (known, _) -> united(known, next, uri)));
     }
-    return new ScanSource.Files(
-        path, List.copyOf(columns.values()), ScanSource.Format.PARQUET, files, Map.of());
+    FolderColumns.of(path, files)
+        .forEach(column -> seen.putIfAbsent(column.name(), new Seen(column, false)));
+    Map<String, String> options = new HashMap<>();
+    List<Column> columns =
+        FileNaming.reachable(seen.values().stream().map(Seen::column).toList(), options);
+    return new ScanSource.Files(path, columns, ScanSource.Format.PARQUET, files, options);
   }
 
-  private List<Column> columns(ScanSource.File file) {
-    List<Column> columns = parquet.footer(file).sqlColumns();
+  private record Seen(Column column, boolean onlyNulls) {}
+
+  private List<Seen> columns(ScanSource.File file) {
+    Footer footer = parquet.footer(file);
+    List<Column> columns = footer.sqlColumns();
     Set<String> names = new HashSet<>();
     for (Column column : columns) {
       if (!names.add(column.name())) {
@@ -69,24 +84,55 @@ public final class ParquetScanner implements Scanner {
                 .formatted(file.uri(), column.name()));
       }
     }
-    return columns;
+    return columns.stream()
+        .map(
+            column ->
+                new Seen(column, footer.isAllNull(requireNonNull(footer.byName(column.name())))))
+        .toList();
   }
 
-  private static Column wider(Column known, Column next, String uri) {
-    for (List<SqlType> family : List.of(List.of(known.type()), INTEGERS, FLOATS)) {
-      if (family.contains(known.type()) && family.contains(next.type())) {
-        return family.indexOf(known.type()) >= family.indexOf(next.type()) ? known : next;
-      }
+  private static Seen united(Seen known, Seen next, String uri) {
+    String name = next.column.name();
+    Optional<SqlType> wider = wider(known.column.type(), next.column.type());
+    if (wider.isPresent()) {
+      return new Seen(new Column(name, wider.get()), known.onlyNulls && next.onlyNulls);
+    }
+    if (known.onlyNulls || next.onlyNulls) {
+      return next.onlyNulls ? known : next;
     }
     throw new SqlException(
         SqlState.DATATYPE_MISMATCH,
         "column \"%s\" is %s in \"%s\" but %s in the files before it"
-            .formatted(next.name(), next.type(), uri, known.type()));
+            .formatted(name, next.column.type(), uri, known.column.type()));
+  }
+
+  private static Optional<SqlType> wider(SqlType a, SqlType b) {
+    for (List<SqlType> family : List.of(List.of(a), INTEGERS, FLOATS)) {
+      if (family.contains(a) && family.contains(b)) {
+        return Optional.of(family.indexOf(a) >= family.indexOf(b) ? a : b);
+      }
+    }
+    if (a.kind() == Kind.ARRAY && b.kind() == Kind.ARRAY) {
+      return wider(a.elementType(), b.elementType()).map(SqlType::arrayOf);
+    }
+    if (Stream.of(a, b).allMatch(type -> INTEGERS.contains(type) || FLOATS.contains(type))) {
+      // pandas writes integers as floats when one is missing.
+      return Optional.of(SqlType.DOUBLE);
+    }
+    if (!Stream.of(a, b).allMatch(type -> INTEGERS.contains(type) || type.kind() == Kind.NUMERIC)) {
+      return Optional.empty();
+    }
+    int scale = Math.max(a.scale(), b.scale());
+    return Optional.of(SqlType.numeric(Math.max(wholeDigits(a), wholeDigits(b)) + scale, scale));
+  }
+
+  private static int wholeDigits(SqlType type) {
+    return type.kind() == Kind.NUMERIC ? type.precision() - type.scale() : BIGINT_DIGITS;
   }
 
   @Override
   public List<Split> splits(Scan scan) {
-    TableSchema schema = TableSchema.ofColumns(scan.source().columns());
+    TableSchema schema = schema(scan);
     return eachFile(
             files(scan),
             file -> matching(scan, schema, file).stream().map(group -> split(file, group)).toList())
@@ -109,14 +155,21 @@ public final class ParquetScanner implements Scanner {
 
   @Override
   public PageSource open(Scan scan, Split split) {
-    TableSchema schema = TableSchema.ofColumns(scan.source().columns());
-    return parquet.read(
-        split.file(), parquet.rowGroups(split), Channel.of(scan, locate(schema, split.file())));
+    TableSchema schema = schema(scan);
+    List<FileColumn> columns = locate(schema, split.file());
+    Map<Integer, Channel.Constant> constants = FolderColumns.constants(split.file(), columns);
+    List<Channel> channels = new ArrayList<>(Channel.of(scan, columns));
+    for (int i = 0; i < channels.size(); i++) {
+      if (constants.get(scan.columns().get(i)) instanceof Channel constant) {
+        channels.set(i, constant);
+      }
+    }
+    return parquet.read(split.file(), parquet.rowGroups(split), channels);
   }
 
   @Override
   public TableStatistics statistics(Scan scan) {
-    TableSchema schema = TableSchema.ofColumns(scan.source().columns());
+    TableSchema schema = schema(scan);
 
     return estimator.estimate(
         scan,
@@ -128,11 +181,21 @@ public final class ParquetScanner implements Scanner {
   }
 
   private List<BlockMetadata> matching(Scan scan, TableSchema schema, ScanSource.File file) {
-    return RowGroupMetrics.matching(
-        parquet.footer(file).rowGroups(),
-        schema.iceberg(),
-        locate(schema, file),
-        Pruning.of(scan, schema));
+    Footer footer = parquet.footer(file);
+    List<FileColumn> columns = locate(schema, file);
+    Expression filter = Pruning.of(scan, schema);
+    Map<Integer, Channel.Constant> constants = FolderColumns.constants(file, columns);
+    if (!constants.isEmpty() && !RowGroupMetrics.mayMatch(schema, constants, filter)) {
+      return List.of();
+    }
+    // Its bounds are in the other calendar.
+    return footer.origin().julian()
+        ? footer.rowGroups()
+        : RowGroupMetrics.matching(footer.rowGroups(), schema.iceberg(), columns, filter);
+  }
+
+  private static TableSchema schema(Scan scan) {
+    return TableSchema.ofColumns(FileNaming.written((ScanSource.Files) scan.source()));
   }
 
   private List<FileColumn> locate(TableSchema schema, ScanSource.File file) {

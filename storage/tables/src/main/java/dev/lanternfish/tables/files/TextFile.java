@@ -2,6 +2,7 @@ package dev.lanternfish.tables.files;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,11 @@ sealed interface TextFile permits CsvFile, JsonFile {
   /** Adds what up to {@code rows} rows show to the guesses, by column name, and counts the rows. */
   long sample(Map<String, TypeGuess> guesses, long rows);
 
-  /** The rows, each with a field for each of the columns. */
-  Lines lines(List<Column> columns);
+  /**
+   * The rows, each with a field for each of the columns, of which the first file has the first few.
+   */
+  Lines lines(List<Column> columns, int ofFirstFile);
+
+  /** The options, with what the file itself has settled. */
+  TextOptions options();
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.files;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -13,10 +15,12 @@ import dev.lanternfish.tables.Scanner;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.text.FieldParser;
 import dev.lanternfish.tables.text.LinePages;
-import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.RejectedRows;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
+import dev.lanternfish.tables.text.Unpacking;
 import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TextScanner implements Scanner {
   private static final String ZONE = "time zone";
+  private static final String FIRST_WIDTH = "columns of the first file";
   private static final long SAMPLE_ROWS = 10_000;
+
+  /** Beyond the sample, this many files are looked at for columns that were added later. */
+  private static final int LATER_FILES = 32;
+
+  private static final int LATER_ROWS = 1_000;
+
   private static final int GUESSED_ROW_BYTES = 200;
 
   private final Locations locations;
@@ -57,6 +67,10 @@ public final class TextScanner implements Scanner {
                 "header",
                 "delimiter",
                 "quote",
+                "escape",
+                "footer",
+                "sheet",
+                "decimal",
                 "null",
                 "skip",
                 "spaces",
@@ -67,16 +81,30 @@ public final class TextScanner implements Scanner {
             : given.allowing("encoding", "date_order", "text_columns", "sample_rows");
     List<ScanSource.File> files = locations.resolve(path).expand();
     Map<String, TypeGuess> guesses = new LinkedHashMap<>();
+    Map<String, String> values = new HashMap<>(options.values());
     long rows = Math.max(1, options.count("sample_rows", SAMPLE_ROWS));
-    for (Iterator<ScanSource.File> remaining = files.iterator();
-        remaining.hasNext() && rows > 0; ) {
-      ScanSource.File file = remaining.next();
-      long wanted = rows;
-      InputStream input = stream(file);
-      try {
-        rows -= naming(file, () -> parse(format, input, options).sample(guesses, wanted));
-      } finally {
-        IOUtils.closeQuietly(input);
+    int step = Math.ceilDiv(files.size(), LATER_FILES);
+    for (int i = 0; i < files.size(); i++) {
+      if (rows <= 0 && (files.size() - 1 - i) % step != 0) {
+        continue;
+      }
+      try (InputStream input = stream(files.get(i))) {
+        Iterator<Unpacking.Part> parts =
+            naming(files.get(i), "", () -> Unpacking.parts(input, options));
+        while (naming(files.get(i), "", parts::hasNext)) {
+          Unpacking.Part part = parts.next();
+          long wanted = rows > 0 ? rows : LATER_ROWS;
+          rows -=
+              naming(
+                  files.get(i),
+                  part.name(),
+                  () -> parse(format, part.text(), options).sample(guesses, wanted));
+          if (!guesses.isEmpty()) {
+            values.putIfAbsent(FIRST_WIDTH, String.valueOf(guesses.size()));
+          }
+        }
+      } catch (IOException e) {
+        throw TextOptions.unreadable(e);
       }
     }
     if (guesses.isEmpty()) {
@@ -88,9 +116,8 @@ public final class TextScanner implements Scanner {
         (name, guess) ->
             columns.add(
                 new Column(name, asText.contains(columns.size()) ? SqlType.TEXT : guess.type())));
-    Map<String, String> values = new HashMap<>(options.values());
     values.put(ZONE, options.zone().getId());
-    return new ScanSource.Files(path, columns, format, files, values);
+    return new ScanSource.Files(path, FileNaming.reachable(columns, values), format, files, values);
   }
 
   @Override
@@ -112,19 +139,37 @@ public final class TextScanner implements Scanner {
     TextOptions options = new TextOptions(source.options(), ZoneId.of(source.options().get(ZONE)));
     InputStream input = stream(split.file());
     return new PageSource() {
+      private @Nullable Iterator<Unpacking.Part> parts;
       private @Nullable LinePages pages;
+      private String partName = "";
 
       @Override
       public @Nullable SourcePage next() {
-        return naming(split.file(), () -> Optional.ofNullable(pages().next())).orElse(null);
+        for (; ; pages = null) {
+          if (pages == null && !naming(split.file(), "", () -> parts().hasNext())) {
+            return null;
+          }
+          Unpacking.Part part = pages == null ? parts().next() : null;
+          partName = part == null ? partName : part.name();
+          Optional<SourcePage> page =
+              naming(
+                  split.file(),
+                  partName,
+                  () -> {
+                    pages = part == null ? requireNonNull(pages) : pages(part, scan, options);
+                    return Optional.ofNullable(pages.next());
+                  });
+          if (page.isPresent()) {
+            return page.get();
+          }
+        }
       }
 
-      private LinePages pages() {
-        if (pages == null) {
-          Lines lines = parse(source.format(), input, options).lines(source.columns());
-          pages = new LinePages(lines, TableColumn.of(source.columns()), scan.columns(), options);
+      private Iterator<Unpacking.Part> parts() {
+        if (parts == null) {
+          parts = Unpacking.parts(input, options);
         }
-        return pages;
+        return parts;
       }
 
       @Override
@@ -134,6 +179,19 @@ public final class TextScanner implements Scanner {
     };
   }
 
+  private static LinePages pages(Unpacking.Part part, Scan scan, TextOptions options) {
+    ScanSource.Files source = (ScanSource.Files) scan.source();
+    TextFile file = parse(source.format(), part.text(), options);
+    return new LinePages(
+        file.lines(
+            FileNaming.written(source), (int) options.count(FIRST_WIDTH, source.columns().size())),
+        TableColumn.of(source.columns()),
+        scan.columns(),
+        file.options(),
+        FieldParser.Types.GUESSED,
+        RejectedRows.of(options));
+  }
+
   private static TextFile parse(ScanSource.Format format, InputStream input, TextOptions options) {
     return format == ScanSource.Format.CSV
         ? new CsvFile(input, options)
@@ -141,17 +199,10 @@ public final class TextScanner implements Scanner {
   }
 
   private InputStream stream(ScanSource.File file) {
-    InputStream input = locations.resolve(file.uri()).stream(file.bytes());
-    try {
-      return file.uri().endsWith(".gz") ? new GZIPInputStream(input) : input;
-    } catch (IOException e) {
-      IOUtils.closeQuietly(input);
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT, "\"" + file.uri() + "\" is not a gzip file", e);
-    }
+    return locations.resolve(file.uri()).stream(file.bytes());
   }
 
-  private static <T> T naming(ScanSource.File file, Supplier<T> read) {
+  private static <T> T naming(ScanSource.File file, String part, Supplier<T> read) {
     try {
       return read.get();
     } catch (StoreException e) {
@@ -162,7 +213,10 @@ public final class TextScanner implements Scanner {
                   || e.state() == SqlState.INVALID_DATETIME_FORMAT
               ? "; to read a column as it is written, name it in text_columns"
               : "";
-      throw new SqlException(e.state(), "\"" + file.uri() + "\", " + e.getMessage() + advice, e);
+      throw new SqlException(
+          e.state(),
+          "\"" + file.uri() + (part.isEmpty() ? "" : "/" + part) + "\", " + e.getMessage() + advice,
+          e);
     }
   }
 }

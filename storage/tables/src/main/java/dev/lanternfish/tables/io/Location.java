@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -18,6 +19,8 @@ import java.util.stream.Collectors;
 /** A key in some store, which may stand for a file, a folder or a pattern. */
 public record Location(ObjectStore store, String key) {
   private static final int MAX_FILES = 100_000;
+  private static final Map<String, String> TABLE_LOGS =
+      Map.of("/_delta_log/", "Delta", "/.hoodie/", "Hudi");
   private static final int STREAM_BUFFER_BYTES = 1 << 20;
 
   /** In the name of a table's file, it says that the file is damaged if it has no checksums. */
@@ -100,8 +103,19 @@ public record Location(ObjectStore store, String key) {
     String prefix = glob.replaceFirst("[*?].*", "");
     int folderEnd = prefix.lastIndexOf('/');
     Pattern pattern = regex(glob);
+    List<ObjectStore.Listed> listed = store.list(prefix);
+    TABLE_LOGS.forEach(
+        (folder, format) -> {
+          if (listed.stream()
+              .anyMatch(found -> ("/" + found.key().substring(folderEnd + 1)).contains(folder))) {
+            throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "\"%s\" holds a %s table, whose files include rows that were deleted or replaced; export it first"
+                    .formatted(uri(), format));
+          }
+        });
     List<ScanSource.File> files =
-        store.list(prefix).stream()
+        listed.stream()
             .filter(found -> found.size() > 0 && pattern.matcher(found.key()).matches())
             .filter(found -> !("/" + found.key().substring(folderEnd + 1)).matches(".*/[._].*"))
             .map(this::file)

@@ -7,6 +7,7 @@ import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Bitmap;
 import io.trino.spi.block.Block;
@@ -14,11 +15,13 @@ import io.trino.spi.block.BlockBuilder;
 import io.trino.spi.block.ColumnarArray;
 import io.trino.spi.block.IntArrayBlock;
 import io.trino.spi.block.LongArrayBlock;
+import io.trino.spi.block.VariableWidthBlock;
 import io.trino.spi.type.Type;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites a block from one layout to another, keeping its NULLs. */
 interface BlockConversion {
@@ -73,6 +76,26 @@ interface BlockConversion {
           validity(block),
           offsets,
           conversion.apply(arrays.getElementsBlock()));
+    };
+  }
+
+  /** Text cannot hold a zero, so each becomes U+FFFD. */
+  static BlockConversion withoutZeros() {
+    BlockConversion replacing =
+        eachSlice(text -> Slices.utf8Slice(text.toStringUtf8().replace('\0', '\uFFFD')));
+    return new BlockConversion() {
+      /** Pages share a dictionary, which is searched once. */
+      private @Nullable Slice clean;
+
+      @Override
+      public Block apply(Block block) {
+        Slice all = ((VariableWidthBlock) block.getUnderlyingValueBlock()).getRawSlice();
+        if (all != clean && all.indexOfByte(0) >= 0) {
+          return replacing.apply(block);
+        }
+        clean = all;
+        return block;
+      }
     };
   }
 

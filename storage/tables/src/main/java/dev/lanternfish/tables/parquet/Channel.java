@@ -1,10 +1,14 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one block of the pages read from a file holds. */
-public sealed interface Channel permits FileColumn, Channel.Hidden {
+public sealed interface Channel permits FileColumn, Channel.Hidden, Channel.Constant {
+  record Constant(SqlType type, @Nullable Object value) implements Channel {}
+
   enum Hidden implements Channel {
     FILE_PATH,
     /** The row's position in its file, from 0. */

@@ -4,6 +4,8 @@ import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import com.google.common.math.LongMath;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Numerics;
@@ -23,10 +25,13 @@ import io.trino.spi.type.TimeType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.Type;
 import java.math.BigDecimal;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.GroupColumnIO;
@@ -56,27 +61,72 @@ import org.jspecify.annotations.Nullable;
 record Decoding(SqlType type, Type read, BlockConversion conversion, boolean comparableBounds) {
   private static final long THOUSAND = 1_000;
 
-  /** In the column's own type. Empty for a struct, a map, a nested list or a rare primitive. */
-  static Optional<Decoding> of(ColumnIO column) {
+  /** In the column's own type. Empty for a rare primitive, or a nested value that holds one. */
+  static Optional<Decoding> of(ColumnIO column, Origin origin) {
     return column.getType().isPrimitive() && !column.getType().isRepetition(Repetition.REPEATED)
-        ? of(column.getType().asPrimitiveType())
-        : element(column).map(Decoding::array);
+        ? of(column.getType().asPrimitiveType(), origin)
+        : element(column, origin)
+            .map(Decoding::array)
+            .or(() -> NestedJson.decoding(column, origin, Map.of()));
   }
 
   /** In the type that a table, or the other files of a scan, give the column. */
-  static Optional<Decoding> of(ColumnIO column, SqlType wanted) {
+  static Optional<Decoding> of(ColumnIO stored, FileColumn column, Origin origin) {
+    SqlType wanted = column.type();
+    if (wanted.kind() == Kind.JSONB && !stored.getType().isPrimitive()) {
+      return NestedJson.decoding(
+          stored,
+          origin,
+          column.field().type().isNestedType()
+              ? TypeUtil.indexById(Types.StructType.of(column.field()))
+              : Map.of());
+    }
     return wanted.kind() == Kind.ARRAY
-        ? element(column).flatMap(element -> element.as(wanted.elementType())).map(Decoding::array)
-        : of(column).flatMap(own -> own.as(wanted));
+        ? element(stored, origin)
+            .flatMap(element -> element.as(wanted.elementType()))
+            .map(Decoding::array)
+        : of(stored, origin).flatMap(own -> own.as(wanted));
   }
 
-  private static Optional<Decoding> element(ColumnIO column) {
+  static Optional<Decoding> of(PrimitiveType stored, Origin origin) {
+    return of(stored)
+        .map(
+            plain ->
+                plain.writtenBy(origin, stored.getPrimitiveTypeName() == PrimitiveTypeName.INT96));
+  }
+
+  private Decoding writtenBy(Origin origin, boolean int96) {
+    return switch (type.kind()) {
+      case TEXT ->
+          origin.foreign() ? then(type, BlockConversion.withoutZeros(), comparableBounds) : this;
+      case DATE -> origin.julian() ? eachLong(type, Origin::gregorianDay) : this;
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        SqlType meant = int96 && origin.spark() ? SqlType.TIMESTAMPTZ : type;
+        boolean julian =
+            meant.kind() == Kind.TIMESTAMPTZ && (int96 ? origin.julianInt96() : origin.julian());
+        yield julian
+            ? eachLong(meant, micros -> Origin.gregorianMicros(micros, origin.zone()))
+            : new Decoding(meant, read, conversion, comparableBounds);
+      }
+      default -> this;
+    };
+  }
+
+  private Decoding eachLong(SqlType result, LongUnaryOperator change) {
+    return then(result, BlockConversion.eachLong(BIGINT, BIGINT, change), false);
+  }
+
+  private Decoding then(SqlType result, BlockConversion next, boolean keepsBounds) {
+    return new Decoding(result, read, block -> next.apply(conversion.apply(block)), keepsBounds);
+  }
+
+  private static Optional<Decoding> element(ColumnIO column, Origin origin) {
     ColumnIO element =
         column.getType().getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation
             ? ParquetTypeUtils.getArrayElementColumn(((GroupColumnIO) column).getChild(0))
             : column;
     return element.getType().isPrimitive() && element.getRepetitionLevel() == 1
-        ? of(element.getType().asPrimitiveType())
+        ? of(element.getType().asPrimitiveType(), origin)
         : Optional.empty();
   }
 
@@ -172,10 +222,24 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
     if (from == Kind.BYTEA && wanted.kind() == Kind.UUID) {
       return Optional.of(uuid());
     }
+    boolean whole = from == Kind.SMALLINT || from == Kind.INTEGER || from == Kind.BIGINT;
+    if (whole && wanted.kind() == Kind.DOUBLE) {
+      return Optional.of(eachLong(wanted, Decoding::exactDouble));
+    }
+    if (wanted.kind() == Kind.NUMERIC
+        && (whole || (from == Kind.NUMERIC && type.scale() < wanted.scale()))) {
+      return Optional.of(
+          then(
+              wanted,
+              numerics(
+                  (block, position) ->
+                      new BigDecimal(String.valueOf(Values.read(type, block, position)))
+                          .setScale(wanted.scale())),
+              false));
+    }
     boolean sameValues =
         switch (wanted.kind()) {
-          case SMALLINT, INTEGER, BIGINT, OID ->
-              from == Kind.SMALLINT || from == Kind.INTEGER || from == Kind.BIGINT;
+          case SMALLINT, INTEGER, BIGINT, OID -> whole;
           case DOUBLE -> from == Kind.REAL || from == Kind.DOUBLE;
           case NUMERIC -> from == Kind.NUMERIC && type.scale() == wanted.scale();
           case TIMESTAMP, TIMESTAMPTZ -> from == Kind.TIMESTAMP || from == Kind.TIMESTAMPTZ;
@@ -186,6 +250,15 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
     return sameValues
         ? Optional.of(new Decoding(wanted, read, conversion, comparableBounds))
         : Optional.empty();
+  }
+
+  private static long exactDouble(long value) {
+    if (Math.abs(value) > 1L << 53) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "an integer is too large for its column, which other files make double precision");
+    }
+    return Double.doubleToRawLongBits(value);
   }
 
   private Decoding array() {

@@ -175,7 +175,7 @@ public final class Estimator {
   }
 
   private Sample sample(ScanSource.File file, FileColumn column) {
-    if (column.stored() == null || Decoding.of(column.stored(), column.type()).isEmpty()) {
+    if (column.stored() == null || Decoding.of(column.stored(), column, Origin.OURS).isEmpty()) {
       return new Sample(Double.NaN, Double.NaN, Map.of());
     }
     List<BlockMetadata> rowGroups = parquet.footer(file).rowGroups().stream().limit(1).toList();

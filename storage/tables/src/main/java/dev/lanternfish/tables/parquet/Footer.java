@@ -20,7 +20,8 @@ public record Footer(
     MessageColumnIO columns,
     List<BlockMetadata> rowGroups,
     Optional<String> createdBy,
-    Optional<Checksums> checksums) {
+    Optional<Checksums> checksums,
+    Origin origin) {
   static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
     MessageType schema = metadata.getFileMetaData().getSchema();
     return new Footer(
@@ -28,10 +29,11 @@ public record Footer(
         ParquetTypeUtils.getColumnIO(schema, schema),
         metadata.getBlocks().stream().filter(group -> group.rowCount() > 0).toList(),
         Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()),
-        checksums);
+        checksums,
+        checksums.isPresent() ? Origin.OURS : Origin.of(metadata));
   }
 
-  /** The columns in their own types. One that has no SQL type is jsonb, and fails when read. */
+  /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */
   public List<Column> sqlColumns() {
     return IntStream.range(0, columns.getChildrenCount())
         .mapToObj(columns::getChild)
@@ -39,8 +41,21 @@ public record Footer(
             column ->
                 new Column(
                     column.getName(),
-                    Decoding.of(column).map(Decoding::type).orElse(SqlType.JSONB)))
+                    Decoding.of(column, origin).map(Decoding::type).orElse(SqlType.JSONB)))
         .toList();
+  }
+
+  /** Whether a column is known to hold nothing but NULLs, so that its type says nothing. */
+  public boolean isAllNull(ColumnIO column) {
+    return origin.untyped().contains(column.getName())
+        || (column.getType().isPrimitive()
+            && column.getRepetitionLevel() == 0
+            && rowGroups.stream()
+                .flatMap(group -> RowGroupMetrics.chunks(group, column))
+                .allMatch(
+                    chunk ->
+                        chunk.getStatistics() != null
+                            && chunk.getStatistics().getNumNulls() == chunk.getValueCount()));
   }
 
   public boolean hasFieldIds() {

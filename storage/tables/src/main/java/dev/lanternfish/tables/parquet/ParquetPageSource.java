@@ -39,6 +39,7 @@ final class ParquetPageSource implements PageSource {
   private static final Set<String> MISSING_CODECS = Set.of("BROTLI", "LZ4_RAW");
 
   private final ScanSource.File file;
+  private final Footer footer;
   private final List<ColumnIO> read = new ArrayList<>();
   private final List<io.trino.parquet.Column> fields = new ArrayList<>();
   private final List<Function<SourcePage, Block>> loaders = new ArrayList<>();
@@ -52,6 +53,7 @@ final class ParquetPageSource implements PageSource {
       List<BlockMetadata> rowGroups,
       List<Channel> channels) {
     this.file = file;
+    this.footer = footer;
     channels.forEach(channel -> loaders.add(loader(channel)));
     rowGroups.forEach(this::checkCodecs);
     ParquetReaderOptions options =
@@ -108,6 +110,9 @@ final class ParquetPageSource implements PageSource {
   }
 
   private Function<SourcePage, Block> loader(Channel channel) {
+    if (channel instanceof Channel.Constant(SqlType type, Object value)) {
+      return constant(type, value);
+    }
     if (!(channel instanceof FileColumn column)) {
       return channel == Channel.Hidden.FILE_PATH
           ? constant(SqlType.TEXT, file.uri())
@@ -117,8 +122,13 @@ final class ParquetPageSource implements PageSource {
     if (stored == null) {
       return constant(column.type(), null);
     }
-    Decoding decoding =
-        Decoding.of(stored, column.type()).orElseThrow(() -> unreadable(column, stored));
+    Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
+    if (decoding == null) {
+      if (footer.isAllNull(stored)) {
+        return constant(column.type(), null);
+      }
+      throw unreadable(column, stored);
+    }
     // A column that is asked for twice is read once.
     if (!read.contains(stored)) {
       read.add(stored);
@@ -138,7 +148,7 @@ final class ParquetPageSource implements PageSource {
 
   private SqlException unreadable(FileColumn column, ColumnIO stored) {
     String name = "column \"" + column.field().name() + "\" of \"" + file.uri() + "\"";
-    return Decoding.of(stored)
+    return Decoding.of(stored, footer.origin())
         .map(
             own ->
                 new SqlException(
@@ -147,9 +157,7 @@ final class ParquetPageSource implements PageSource {
         .orElseGet(
             () ->
                 SqlException.unsupported(
-                    "reading "
-                        + name
-                        + ", whose Parquet type is nested or has no SQL counterpart,"));
+                    "reading " + name + ", whose Parquet type has no SQL counterpart,"));
   }
 
   /** The reader adapts only to columns that it has loaded, and a filter can put that off. */

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.parquet;
 
 import com.google.common.base.Utf8;
 import dev.lanternfish.tables.schema.IcebergTypes;
+import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
 import java.math.BigDecimal;
@@ -57,7 +58,7 @@ public final class RowGroupMetrics {
         metrics.values.put(column.field().fieldId(), rows);
         metrics.add(
             column,
-            Decoding.of(stored, column.type()).filter(Decoding::comparableBounds).isPresent(),
+            Decoding.of(stored, column, Origin.OURS).filter(Decoding::comparableBounds).isPresent(),
             rowGroups.stream().flatMap(group -> chunks(group, stored)).toList());
       }
     }
@@ -80,12 +81,39 @@ public final class RowGroupMetrics {
         .toList();
   }
 
+  /** Whether the filter may be true of rows in which some columns have these values. */
+  public static boolean mayMatch(
+      TableSchema schema, Map<Integer, Channel.Constant> byPosition, Expression filter) {
+    RowGroupMetrics known = new RowGroupMetrics();
+    byPosition.forEach(
+        (position, constant) -> {
+          int id = schema.field(position).fieldId();
+          Object value = constant.value();
+          known.values.put(id, 1L);
+          known.nulls.put(id, value == null ? 1L : 0L);
+          if (value != null && IcebergTypes.isOrdered(constant.type())) {
+            known.lower.put(
+                id,
+                Conversions.toByteBuffer(
+                    schema.field(position).type(), IcebergTypes.value(constant.type(), value)));
+          }
+        });
+    return new InclusiveMetricsEvaluator(schema.iceberg(), filter)
+        .eval(
+            asFile(
+                new Metrics(1L, null, known.values, known.nulls, null, known.lower, known.lower)));
+  }
+
   /** Row groups described as if they were a table's data file. */
   public static DataFile asFile(List<BlockMetadata> rowGroups, List<FileColumn> columns) {
+    return asFile(of(rowGroups, columns));
+  }
+
+  private static DataFile asFile(Metrics metrics) {
     return DataFiles.builder(PartitionSpec.unpartitioned())
         .withPath("rows.parquet")
         .withFileSizeInBytes(0)
-        .withMetrics(of(rowGroups, columns))
+        .withMetrics(metrics)
         .build();
   }
 

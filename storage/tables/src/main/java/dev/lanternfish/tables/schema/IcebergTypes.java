@@ -38,7 +38,9 @@ public final class IcebergTypes {
     };
   }
 
-  /** The SQL type of another engine's column. One that has none is jsonb, and fails when read. */
+  /**
+   * The SQL type of another engine's column. A nested one is jsonb, as is one that cannot be read.
+   */
   static SqlType toSql(Type type) {
     return switch (type) {
       case Types.BooleanType _ -> SqlType.BOOLEAN;

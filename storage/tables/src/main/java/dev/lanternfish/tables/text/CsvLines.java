@@ -12,6 +12,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.InputStream;
 import java.io.PushbackReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,10 +39,12 @@ public final class CsvLines implements Lines {
    */
   public record Expected(boolean header, IntPredicate widths, IntPredicate trimmable) {}
 
+  private final char delimiter;
   private final Handler handler;
   private final Iterator<Line> records;
 
   CsvLines(PushbackReader text, CsvHead head, char delimiter, Meaning meaning) {
+    this.delimiter = delimiter;
     char quote = head.quote();
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
@@ -62,20 +65,50 @@ public final class CsvLines implements Lines {
   }
 
   /** What the options {@code delimiter} and {@code spaces} leave open, the first lines settle. */
-  public static Lines open(
-      InputStream input, TextOptions options, Expected expected, Meaning meaning) {
-    PushbackReader text = new PushbackReader(options.decode(input), CsvHead.CHARACTERS);
-    CsvHead head = CsvHead.peek(text, options.character("quote", '"'));
+  public static CsvLines open(
+      InputStream input, TextOptions options, Expected expected, Meaning given) {
+    char quote = options.quote();
+    Reader decoded = options.decode(input);
+    char escape = options.has("escape") ? options.character("escape", quote) : quote;
+    PushbackReader text =
+        new PushbackReader(
+            escape == quote ? decoded : new EscapedQuotes(decoded, quote, escape),
+            CsvHead.CHARACTERS);
+    CsvHead head = CsvHead.peek(text, quote);
     char delimiter =
         options.has("delimiter")
             ? options.character("delimiter", ',')
             : head.delimiter(expected.widths());
+    Meaning meaning = delimiter == '\t' && !options.has("quote") ? doubtingQuotes(given) : given;
     if (options.skips("spaces")) {
       return new CsvLines(text, head, delimiter, trimming(meaning, _ -> true));
     }
     boolean padded = !options.has("spaces") && head.isPadded(delimiter, expected.header());
     return new CsvLines(
         text, head, delimiter, padded ? trimming(meaning, expected.trimmable()) : meaning);
+  }
+
+  /** The options, with the delimiter that was found. */
+  public TextOptions settle(TextOptions options) {
+    return options.with("delimiter", String.valueOf(delimiter));
+  }
+
+  /**
+   * Much tab-separated text has no quoting, and two stray quotes would swallow the rows between.
+   */
+  private static Meaning doubtingQuotes(Meaning meaning) {
+    return (line, index, text, quoted) -> {
+      int breaks = quoted ? CharMatcher.is('\n').countIn(text) : 0;
+      int tabs = breaks > 0 ? CharMatcher.is('\t').countIn(text) : 0;
+      if (tabs > 0 && tabs % breaks == 0) {
+        throw Line.malformed(
+            line,
+            "the quotes of field "
+                + (index + 1)
+                + " enclose what look like whole rows; give the option quote as '' if the file has no quoting, or else as '\"'");
+      }
+      return meaning.of(line, index, text, quoted);
+    };
   }
 
   private static Meaning trimming(Meaning meaning, IntPredicate trimmable) {
@@ -154,7 +187,7 @@ public final class CsvLines implements Lines {
               getStartingLineNumber(),
               "field "
                   + (fields.size() + 1)
-                  + " goes on after its closing quote; a quote inside a field is written twice");
+                  + " goes on after its closing quote; a quote inside a field is written twice, unless the option escape names a character such as '\\', or the option quote is ''");
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.lanternfish.tables.text;
 
+import com.google.common.base.CharMatcher;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Category;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.value.Errors;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +20,24 @@ import java.util.regex.Pattern;
  * a country: day and month as numbers before the year, and a decimal comma. Those are read only if
  * an option or the column's first values settle what they mean.
  */
-final class FieldParser {
+public final class FieldParser {
+  /** Where the columns' types come from. A guessed type may not change a value to make it fit. */
+  public enum Types {
+    DECLARED,
+    GUESSED
+  }
+
+  /** As JavaScript and Java print an offset. To PostgreSQL it would count hours west. */
+  private static final Pattern NAMED_OFFSET =
+      Pattern.compile("(?i)\\b(?:GMT|UTC) ?([-+]\\d{1,2}:?(?:\\d\\d)?)(?: \\([^()]*\\))?");
+
+  private static final Pattern THOUSANDS_OR_DECIMAL =
+      Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
+  private static final Pattern GROUPED =
+      Pattern.compile("\\s*[-+]?\\d{1,3}(?:[.,'\\h]\\d{3}){1,9}");
+  private static final CharMatcher PLAIN_TIME =
+      CharMatcher.inRange('0', '9').or(CharMatcher.anyOf(":.")).precomputed();
+
   static final Pattern YEAR_LAST =
       Pattern.compile("\\s*(\\d{1,2})[-/. ] ?(\\d{1,2})[-/. ] ?(\\d{4}|\\d{2})(?!\\d)(.*)");
 
@@ -25,6 +45,7 @@ final class FieldParser {
   static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[-+]?\\d+,(\\d{1,2}|\\d{4,})\\s*");
 
   private static final int MONTHS = 12;
+  private static final int ISO_DATE_LENGTH = 10;
 
   private enum Order {
     DMY,
@@ -36,10 +57,14 @@ final class FieldParser {
   private final ZoneId zone;
   private final boolean isDate;
   private final boolean orderGiven;
+  private final Types types;
+  private final String decimalGiven;
   private final boolean decimalComma;
+  private final boolean doubtfulPoint;
   private Order order;
 
-  FieldParser(SqlType type, TextOptions options, List<String> sample) {
+  FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
+    this.types = types;
     this.type = type;
     zone = options.zone();
     isDate = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ).contains(type.kind());
@@ -48,15 +73,29 @@ final class FieldParser {
         orderGiven || !isDate
             ? given(options)
             : sample.stream()
+                .map(FieldParser::respelled)
                 .map(YEAR_LAST::matcher)
                 .filter(Matcher::matches)
                 .map(FieldParser::shownBy)
                 .filter(shown -> shown != Order.UNKNOWN)
                 .findFirst()
                 .orElse(Order.UNKNOWN);
+    boolean number = Category.of(type) == Category.NUMBER;
+    decimalGiven = number ? options.text("decimal", "") : "";
+    if (!decimalGiven.matches("[.,]?")) {
+      throw TextOptions.invalid("decimal", "must be '.' or ','");
+    }
     decimalComma =
         Set.of(Kind.NUMERIC, Kind.REAL, Kind.DOUBLE).contains(type.kind())
             && sample.stream().anyMatch(DECIMAL_COMMA.asMatchPredicate());
+    // Semicolons come from countries where a point groups thousands.
+    doubtfulPoint =
+        number
+            && type.scale() != 3
+            && options.text("delimiter", "").equals(";")
+            && sample.stream()
+                .filter(field -> field.contains("."))
+                .allMatch(THOUSANDS_OR_DECIMAL.asMatchPredicate());
   }
 
   Object parse(String field) {
@@ -65,13 +104,89 @@ final class FieldParser {
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
           "a zero byte, or bytes that are invalid in the file's encoding; name another with the option encoding, such as 'WIN1252'");
     }
-    if (decimalComma && field.indexOf('.') >= 0) {
+    if (type.kind() == Kind.TEXT) {
+      return field;
+    }
+    String plain = isDate ? monthFirst(date(field)) : number(field);
+    Object value = TextFormat.parse(type, plain, zone);
+    if (types == Types.GUESSED && !isOfType(plain)) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
-          "a number with a point among numbers with a decimal comma");
+          "the first rows made this column "
+              + type
+              + ", which would change this value; raise sample_rows");
     }
-    return TextFormat.parse(
-        type, isDate ? monthFirst(field) : decimalComma ? field.replace(',', '.') : field, zone);
+    return value;
+  }
+
+  private boolean isOfType(String field) {
+    return switch (type.kind()) {
+      case BIGINT, NUMERIC -> (isPlainNumber(field) || !TypeGuess.isCode(field));
+      case BOOLEAN -> TypeGuess.ofField(field).equals(type);
+      case DATE ->
+          field.indexOf(':') < 0
+              && (field.length() == ISO_DATE_LENGTH
+                  || !TypeGuess.ofField(field).equals(SqlType.BIGINT));
+      case TIMESTAMP ->
+          (field.length() > ISO_DATE_LENGTH
+                  && PLAIN_TIME.matchesAllOf(field.substring(ISO_DATE_LENGTH + 1)))
+              || !TypeGuess.hasZone(field);
+      default -> true;
+    };
+  }
+
+  private static boolean isPlainNumber(String field) {
+    return field.charAt(0) > '0' && PLAIN_TIME.matchesAllOf(field);
+  }
+
+  private String number(String field) {
+    if (!decimalGiven.isEmpty()) {
+      int mark = field.indexOf(decimalGiven);
+      String whole = mark < 0 ? field : field.substring(0, mark);
+      if (GROUPED.matcher(whole).matches()) {
+        whole = whole.replaceAll("[.,'\\h]", "");
+      } else if (whole.contains(".")) {
+        throw Errors.invalidText(type);
+      }
+      return mark < 0 ? whole : whole + "." + field.substring(mark + 1);
+    }
+    if (field.indexOf('.') >= 0
+        && (decimalComma || (doubtfulPoint && THOUSANDS_OR_DECIMAL.matcher(field).matches()))) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the point in this number may group thousands; give the option decimal as '.' or ','");
+    }
+    return decimalComma ? field.replace(',', '.') : field;
+  }
+
+  private String date(String field) {
+    if (types == Types.DECLARED
+        && mayNeedRespelling(field)
+        && NAMED_OFFSET
+            .matcher(field)
+            .results()
+            .anyMatch(offset -> !offset.group(1).matches(".(\\d{4}|[0:]+)"))) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "an offset after GMT or UTC counts hours west to PostgreSQL and east to most programs; write the offset alone");
+    }
+    return respelled(field);
+  }
+
+  /** A date as PostgreSQL reads it, from one that a browser or a phone printed. */
+  static String respelled(String field) {
+    return mayNeedRespelling(field)
+        ? NAMED_OFFSET.matcher(field.replaceAll("\\h", " ")).replaceFirst("$1")
+        : field;
+  }
+
+  private static boolean mayNeedRespelling(String field) {
+    for (int i = 0; i < field.length(); i++) {
+      if (field.charAt(i) > 'T' || field.charAt(i) == 'G') {
+        return true;
+      }
+    }
+    return false;
   }
 
   private String monthFirst(String field) {

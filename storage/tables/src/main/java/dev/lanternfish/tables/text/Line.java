@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param fields null for NULL
  */
 public record Line(long number, List<@Nullable String> fields) {
+  private static final int MOST_PADDING = 4;
+
   /** Nothing but white space, not even a delimiter. */
   public boolean isBlank() {
     return fields.size() <= 1 && filledFields() == 0;
@@ -25,6 +27,15 @@ public record Line(long number, List<@Nullable String> fields) {
 
   public long filledFields() {
     return fields.stream().filter(Line::isFilled).count();
+  }
+
+  public boolean isEmpty() {
+    for (String field : fields) {
+      if (isFilled(field)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Without the empty fields at its end, other than the first so many. */
@@ -41,8 +52,18 @@ public record Line(long number, List<@Nullable String> fields) {
     return fields.stream().map(field -> field == null ? "" : name(field)).toList();
   }
 
+  /** Whether it is this header again, as where files were joined end to end. */
+  public boolean repeats(List<String> header) {
+    String first = fields.getFirst();
+    return header.size() > 1
+        && first != null
+        && first.length() <= header.getFirst().length() + MOST_PADDING
+        && name(first).equals(header.getFirst())
+        && withoutEmptyFieldsAfter(header.size()).names().equals(header);
+  }
+
   public static String name(String written) {
-    return written.strip().toLowerCase(Locale.ROOT);
+    return written.replace("\uFEFF", "").strip().toLowerCase(Locale.ROOT);
   }
 
   int characters() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Values;
@@ -20,10 +21,17 @@ public final class LinePages {
   private final List<Integer> wanted;
   private final List<FieldParser> parsers = new ArrayList<>();
   private final PageBuilder page;
+  private final RejectedRows rejected;
 
   /** Only the wanted columns are parsed, and the pages hold them in that order. */
   public LinePages(
-      Lines lines, List<TableColumn> columns, List<Integer> wanted, TextOptions options) {
+      Lines lines,
+      List<TableColumn> columns,
+      List<Integer> wanted,
+      TextOptions options,
+      FieldParser.Types types,
+      RejectedRows rejected) {
+    this.rejected = rejected;
     this.lines = new Lookahead(lines);
     this.columns = columns;
     this.wanted = wanted;
@@ -35,7 +43,7 @@ public final class LinePages {
               .map(line -> line.fields().get(position))
               .filter(Objects::nonNull)
               .toList();
-      parsers.add(new FieldParser(columns.get(position).type(), options, fields));
+      parsers.add(new FieldParser(columns.get(position).type(), options, types, fields));
     }
     page =
         new PageBuilder(
@@ -46,6 +54,7 @@ public final class LinePages {
   public @Nullable SourcePage next() {
     page.reset();
     while (!page.isFull() && page.getPositionCount() < PAGE_ROWS) {
+      Effort.spend(1);
       Line line = lines.next();
       if (line == null) {
         break;
@@ -64,7 +73,7 @@ public final class LinePages {
               ? "missing data for column \"" + columns.get(fields.size()).name() + "\""
               : "extra data after last expected column \"" + columns.getLast().name() + "\"");
     }
-    page.declarePosition();
+    @Nullable Object[] values = new Object[wanted.size()];
     for (int channel = 0; channel < wanted.size(); channel++) {
       TableColumn column = columns.get(wanted.get(channel));
       String field = fields.get(wanted.get(channel));
@@ -73,16 +82,20 @@ public final class LinePages {
           throw new SqlException(
               SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
         }
-        Values.write(
-            column.type(),
-            page.getBlockBuilder(channel),
-            field == null ? null : parsers.get(channel).parse(field));
+        values[channel] = field == null ? null : parsers.get(channel).parse(field);
       } catch (SqlException e) {
-        throw new SqlException(
-            e.state(),
-            "line " + line.number() + ", column \"" + column.name() + "\": " + e.getMessage(),
-            e);
+        rejected.add(
+            new SqlException(
+                e.state(),
+                "line " + line.number() + ", column \"" + column.name() + "\": " + e.getMessage(),
+                e));
+        return;
       }
+    }
+    page.declarePosition();
+    for (int channel = 0; channel < values.length; channel++) {
+      Values.write(
+          columns.get(wanted.get(channel)).type(), page.getBlockBuilder(channel), values[channel]);
     }
   }
 }

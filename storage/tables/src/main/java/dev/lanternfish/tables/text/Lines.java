@@ -8,6 +8,31 @@ public interface Lines {
   /** Null at the end, and ever after. */
   @Nullable Line next();
 
+  /** Reports end with notes in the first cell. The option {@code footer} leaves them out. */
+  default Lines withoutFooter(TextOptions options) {
+    boolean skips = options.skips("footer");
+    return () -> {
+      Line line = next();
+      if (line == null || line.fields().size() > 1) {
+        return line;
+      }
+      Line after = line;
+      while (after != null && after.isTitle()) {
+        after = next();
+      }
+      if (after != null) {
+        // It is too short, and its reader says so.
+        return line;
+      }
+      if (skips) {
+        return null;
+      }
+      throw Line.malformed(
+          line.number(),
+          "missing data: from here on only the first field is filled; if that is a report's footer, give the option footer as 'skip'");
+    };
+  }
+
   default Lines without(Predicate<Line> dropped) {
     return () -> {
       Line line = next();

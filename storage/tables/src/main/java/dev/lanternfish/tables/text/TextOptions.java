@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.format.Encodings;
 import dev.lanternfish.expr.format.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,17 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
       }
     }
     return this;
+  }
+
+  public TextOptions with(String name, String value) {
+    Map<String, String> changed = new HashMap<>(values);
+    changed.put(name, value);
+    return new TextOptions(changed, zone);
+  }
+
+  /** The empty quote, which turns quoting off, is a code that is no character. */
+  public char quote() {
+    return text("quote", "\"").isEmpty() ? '\uFFFF' : character("quote", '"');
   }
 
   public boolean has(String name) {
@@ -98,12 +111,8 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   }
 
   public Charset charset() {
-    try {
-      return Charset.forName(
-          text("encoding", "UTF8").replaceFirst("(?i)^win(\\d+)$", "windows-$1"));
-    } catch (IllegalArgumentException e) {
-      throw invalid("encoding", "is not a known encoding");
-    }
+    return Encodings.named(text("encoding", "UTF8"))
+        .orElseThrow(() -> invalid("encoding", "is not a known encoding"));
   }
 
   /** Decodes by the byte-order mark if there is one, and else by the {@code encoding} option. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
@@ -38,7 +39,8 @@ public final class TypeGuess {
           Pattern.COMMENTS);
 
   private static final Pattern MAY_BE_DATE =
-      Pattern.compile("(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}|\\d\\d?-[A-Za-z]{3}-\\d\\d(?: .*)?");
+      Pattern.compile(
+          "(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}|\\d\\d?[-/ ][A-Za-z]{3}[-/ ]\\d\\d(?: .*)?");
   private static final Pattern ZONE =
       Pattern.compile(".*:\\d\\d(?:\\.\\d+)? *(?:[-+]\\d.*|(?![AaPp][Mm]$)[A-Za-z].*)");
   private static final int BIGINT_DIGITS = 18;
@@ -94,9 +96,21 @@ public final class TypeGuess {
         : ofString(text);
   }
 
-  private static SqlType ofString(String text) {
-    SqlType type =
-        !text.contains(":") ? SqlType.DATE : IcebergTypes.timestamp(ZONE.matcher(text).matches());
+  /** Whether a number would lose how this is written, as with 007, +49 or 0x1F. */
+  static boolean isCode(String field) {
+    return CODE.matcher(field).matches() || CharMatcher.anyOf("_xXoObB").matchesAnyOf(field);
+  }
+
+  static boolean hasZone(String field) {
+    return ZONE.matcher(field.strip()).matches();
+  }
+
+  private static SqlType ofString(String written) {
+    if (written.length() > 2 * MAX_DATE_LENGTH) {
+      return SqlType.TEXT;
+    }
+    String text = FieldParser.respelled(written);
+    SqlType type = !text.contains(":") ? SqlType.DATE : IcebergTypes.timestamp(hasZone(text));
     Matcher yearLast = FieldParser.YEAR_LAST.matcher(text);
     // Whether day or month comes first is for the reader to settle, or to refuse.
     String date =

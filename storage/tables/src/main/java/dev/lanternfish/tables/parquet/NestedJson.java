@@ -1,0 +1,194 @@
+package dev.lanternfish.tables.parquet;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.expr.value.JsonValues;
+import dev.lanternfish.expr.value.Texts;
+import io.trino.parquet.ParquetTypeUtils;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.ColumnarArray;
+import io.trino.spi.block.ColumnarMap;
+import io.trino.spi.block.RowBlock;
+import io.trino.spi.type.ArrayType;
+import io.trino.spi.type.MapType;
+import io.trino.spi.type.RowType;
+import io.trino.spi.type.Type;
+import io.trino.spi.type.TypeOperators;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.io.ColumnIO;
+import org.apache.parquet.io.GroupColumnIO;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
+import org.apache.parquet.schema.Type.Repetition;
+
+/** Reads structs and maps as jsonb objects, and the lists around them as jsonb arrays. */
+final class NestedJson {
+  private static final TypeOperators OPERATORS = new TypeOperators();
+
+  /** The type that Trino reads a part as, and the JSON of each position of such a block. */
+  private record Part(Type read, Function<Block, IntFunction<String>> printer) {
+    IntFunction<String> print(Block block) {
+      IntFunction<String> values = printer.apply(block);
+      return position -> block.isNull(position) ? "null" : values.apply(position);
+    }
+  }
+
+  private final Origin origin;
+  private final Map<Integer, NestedField> tableFields;
+
+  private NestedJson(Origin origin, Map<Integer, NestedField> tableFields) {
+    this.origin = origin;
+    this.tableFields = tableFields;
+  }
+
+  /**
+   * @param tableFields by id; if there are any, they name the keys, and other fields were dropped
+   */
+  static Optional<Decoding> decoding(
+      ColumnIO column, Origin origin, Map<Integer, NestedField> tableFields) {
+    return new NestedJson(origin, tableFields)
+        .part(column)
+        .map(
+            part ->
+                new Decoding(
+                    SqlType.JSONB,
+                    part.read,
+                    block -> {
+                      IntFunction<String> json = part.print(block);
+                      return BlockConversion.eachValue(
+                              SqlType.JSONB.blockType(),
+                              (_, position, out) ->
+                                  Values.write(
+                                      SqlType.JSONB, out, JsonText.normalize(json.apply(position))))
+                          .apply(block);
+                    },
+                    false));
+  }
+
+  private Optional<Part> part(ColumnIO column) {
+    return column.getType().isRepetition(Repetition.REPEATED) ? Optional.empty() : single(column);
+  }
+
+  private Optional<Part> single(ColumnIO column) {
+    if (!(column instanceof GroupColumnIO group)) {
+      return Decoding.of(column.getType().asPrimitiveType(), origin).map(NestedJson::scalar);
+    }
+    return switch (group.getType().getLogicalTypeAnnotation()) {
+      case null -> struct(group);
+      case ListLogicalTypeAnnotation _ ->
+          single(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))).map(NestedJson::list);
+      case MapLogicalTypeAnnotation _, MapKeyValueTypeAnnotation _ -> {
+        GroupColumnIO entry = ParquetTypeUtils.getMapKeyValueColumn(group);
+        yield entry.getChildrenCount() != 2
+            ? Optional.empty()
+            : part(entry.getChild(0))
+                .flatMap(key -> part(entry.getChild(1)).map(value -> map(key, value)));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  private static Part scalar(Decoding decoding) {
+    return new Part(
+        decoding.read(),
+        block -> {
+          Block values = decoding.conversion().apply(block);
+          return position ->
+              JsonValues.toJson(
+                  Values.read(decoding.type(), values, position), decoding.type(), ZoneOffset.UTC);
+        });
+  }
+
+  private static Part list(Part element) {
+    return new Part(
+        new ArrayType(element.read),
+        block -> {
+          ColumnarArray lists = ColumnarArray.toColumnarArray(block);
+          IntFunction<String> elements = element.print(lists.getElementsBlock());
+          return position ->
+              Texts.join(
+                  IntStream.range(0, lists.getLength(position))
+                      .mapToObj(i -> elements.apply(lists.getOffset(position) + i)),
+                  ",",
+                  "[",
+                  "]");
+        });
+  }
+
+  private static Part map(Part key, Part value) {
+    return new Part(
+        new MapType(key.read, value.read, OPERATORS),
+        block -> {
+          ColumnarMap maps = ColumnarMap.toColumnarMap(block);
+          IntFunction<String> keys = key.print(maps.getKeysBlock());
+          IntFunction<String> values = value.print(maps.getValuesBlock());
+          return position ->
+              Texts.join(
+                  IntStream.range(
+                          maps.getOffset(position),
+                          maps.getOffset(position) + maps.getEntryCount(position))
+                      .mapToObj(i -> asKey(keys.apply(i)) + ":" + values.apply(i)),
+                  ",",
+                  "{",
+                  "}");
+        });
+  }
+
+  private static String asKey(String json) {
+    return json.startsWith("\"") ? json : JsonText.quote(json);
+  }
+
+  private Optional<Part> struct(GroupColumnIO group) {
+    List<RowType.Field> fields = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
+    List<Optional<String>> keys = new ArrayList<>();
+    for (int i = 0; i < group.getChildrenCount(); i++) {
+      ColumnIO child = group.getChild(i);
+      Optional<Part> part = part(child);
+      // Trino finds a field by its name in lower case.
+      if (part.isEmpty() || group.getChild(child.getName()) != child) {
+        return Optional.empty();
+      }
+      fields.add(RowType.field(child.getName(), part.get().read));
+      parts.add(part.get());
+      keys.add(key(child).map(JsonText::quote));
+    }
+    return Optional.of(
+        new Part(
+            RowType.from(fields),
+            block -> {
+              List<Block> blocks = RowBlock.getRowFieldsFromBlock(block);
+              List<IntFunction<String>> values =
+                  IntStream.range(0, parts.size())
+                      .mapToObj(i -> parts.get(i).print(blocks.get(i)))
+                      .toList();
+              return position ->
+                  Texts.join(
+                      IntStream.range(0, parts.size())
+                          .filter(i -> keys.get(i).isPresent())
+                          .mapToObj(
+                              i -> keys.get(i).orElseThrow() + ":" + values.get(i).apply(position)),
+                      ",",
+                      "{",
+                      "}");
+            }));
+  }
+
+  private Optional<String> key(ColumnIO field) {
+    return tableFields.isEmpty() || field.getType().getId() == null
+        ? Optional.of(
+            origin.writtenNames().getOrDefault(List.of(field.getFieldPath()), field.getName()))
+        : Optional.ofNullable(tableFields.get(field.getType().getId().intValue()))
+            .map(NestedField::name);
+  }
+}
