@@ -3,6 +3,7 @@ package dev.lanternfish.fakemodel;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,6 +55,10 @@ public final class Answers {
 
   public <T> T choice(List<T> options) {
     return options.get((int) (number() % options.size()));
+  }
+
+  public LocalDate date() {
+    return LocalDate.ofYearDay(2027, 1).plusDays(number() % 365);
   }
 
   public boolean yes(int truePercent) {

@@ -143,6 +143,10 @@ final class ChatEndpoint {
     if (admits(schema, "integer") || admits(schema, "number")) {
       return NODES.numberNode(answers.number() % 100);
     }
+    String format = schema.path("format").asText();
+    if (format.startsWith("date")) {
+      return NODES.textNode(answers.date() + (format.equals("date") ? "" : "T12:00:00Z"));
+    }
     return NODES.textNode(
         prefix.equals("A") ? answers.text(behavior.answerTokens) : answers.prefixed(prefix));
   }

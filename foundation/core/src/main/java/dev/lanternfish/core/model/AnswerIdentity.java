@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Utf8;
 import dev.lanternfish.core.Json;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class AnswerIdentity {
     return switch (shape) {
       case AnswerShape.Text _, AnswerShape.Vector _ -> "null";
       case AnswerShape.Fields fields -> form.formatted("fields", fields.schema());
+      case AnswerShape.Document(JsonNode definition) -> definition.toString();
       case AnswerShape.Written other ->
           form.formatted("answer", Schemas.object(Map.of("answer", other.schema())));
     };

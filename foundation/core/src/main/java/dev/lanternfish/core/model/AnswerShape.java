@@ -154,6 +154,52 @@ public sealed interface AnswerShape {
     }
   }
 
+  /** A whole number from 0 to 100, stored as one byte. */
+  record Score() implements Written {
+    private static final JsonNode DEFINITION =
+        SchemaReader.read("{\"type\": \"integer\", \"minimum\": 0, \"maximum\": 100}");
+
+    @Override
+    public ObjectNode schema() {
+      return SchemaWriter.strict(DEFINITION);
+    }
+
+    @Override
+    public String sketch() {
+      return "integer";
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      JsonNode score = SchemaCheck.fit(DEFINITION, answer);
+      return score == null ? null : new byte[] {(byte) score.intValue()};
+    }
+
+    @Override
+    public Object decode(byte[] stored) {
+      return (long) stored[0];
+    }
+  }
+
+  /** JSON that fits a schema, stored as the text of a jsonb. */
+  record Document(JsonNode definition) implements Written {
+    @Override
+    public ObjectNode schema() {
+      return SchemaWriter.strict(definition);
+    }
+
+    @Override
+    public String sketch() {
+      return SchemaWriter.sketch(definition);
+    }
+
+    @Override
+    public byte @Nullable [] encode(JsonNode answer) {
+      JsonNode document = SchemaCheck.fit(definition, answer);
+      return document == null ? null : Jsonb.print(document).getBytes(UTF_8);
+    }
+  }
+
   /** An embedding, stored as little-endian floats. */
   record Vector() implements AnswerShape {
     @Override

@@ -1,6 +1,7 @@
 package dev.lanternfish.core.model;
 
 import static dev.lanternfish.core.type.SqlType.BOOLEAN;
+import static dev.lanternfish.core.type.SqlType.INTEGER;
 import static dev.lanternfish.core.type.SqlType.JSONB;
 import static dev.lanternfish.core.type.SqlType.REAL;
 import static dev.lanternfish.core.type.SqlType.TEXT;
@@ -58,9 +59,38 @@ public enum ModelFunction {
       JSONB,
       List.of(TEXT, arrayOf(TEXT)),
       ask ->
-          ask.forFields(
-              "Extract these fields from the user's text, with null for a missing one: ",
-              ask.names("fields"))),
+          ask.hasSchema()
+              ? ask.forDocument(
+                  "Extract from the user's text what the JSON asks for, and invent nothing.")
+              : ask.forFields(
+                  "Extract these fields from the user's text, with null for a missing one: ",
+                  ask.names("fields"))),
+  /** Its columns reach it as a schema. */
+  GENERATE(
+      "ai_generate",
+      JSONB,
+      List.of(TEXT, TEXT),
+      ask -> ask.forDocument(ask.text() + "\nUse null where the user's text gives no value.")),
+  REDACT(
+      "ai_redact",
+      TEXT,
+      List.of(TEXT),
+      ask ->
+          ask.forRewrite(
+              "Reply only with the user's text, unchanged but for personal data. "
+                  + "Replace each name, address, phone number, email address, "
+                  + "date of birth, and account or identity number with its kind in brackets, as in [NAME].",
+              1)),
+  SCORE(
+      "ai_score",
+      INTEGER,
+      List.of(TEXT, TEXT),
+      ask ->
+          ask.forShape(
+              "Score the user's text from 0 (not at all) to 100 (fully) on this criterion: "
+                  + ask.text(),
+              new AnswerShape.Score(),
+              20)),
   EMBED(
       "ai_embed",
       arrayOf(REAL),
@@ -110,7 +140,7 @@ public enum ModelFunction {
   }
 
   /**
-   * @param arguments those of a call after its text, none null
+   * @param arguments those of a call after its text, none null; see {@link PromptArgument}
    * @throws dev.lanternfish.core.SqlException if they make no question
    */
   public Question question(List<?> arguments) {

@@ -170,7 +170,7 @@ final class ChatPrompt implements Prompt {
   private void loosenSchema(int rows, Wording refused) {
     while (schema != Wording.Schema.NONE
         && Objects.equals(wording(rows).format(), refused.format())) {
-      schema = schema == Wording.Schema.EXACT ? Wording.Schema.WITH_STAND_INS : Wording.Schema.NONE;
+      schema = schema == Wording.Schema.EXACT ? Wording.Schema.PLAIN : Wording.Schema.NONE;
       single = Wording.single(question.instruction(), shape, schema);
       packed = null;
     }

@@ -22,10 +22,23 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
   private static final String PACKING =
       "The user sends rows as JSON. Treat each row's text alone, and answer each id exactly once. ";
 
+  private static final List<String> CONSTRAINTS =
+      List.of(
+          "format",
+          "minimum",
+          "maximum",
+          "exclusiveMinimum",
+          "exclusiveMaximum",
+          "minLength",
+          "maxLength",
+          "minItems",
+          "maxItems");
+
   /** How the schema is sent. A gateway that refuses one way is asked in the next. */
   enum Schema {
     EXACT,
-    WITH_STAND_INS,
+    /** With stand-ins for awkward labels, and without the keywords that Azure refuses. */
+    PLAIN,
     NONE
   }
 
@@ -53,7 +66,7 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
 
   /** A schema's root must be an object, so any other answer is wrapped in one. */
   static boolean isObject(ObjectNode schema) {
-    return schema.has("properties");
+    return schema.has("properties") && schema.path("type").isTextual();
   }
 
   int formatBytes() {
@@ -72,12 +85,22 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
     if (sent == Schema.NONE) {
       return null;
     }
-    if (sent == Schema.WITH_STAND_INS) {
-      schema.findValues("enum").forEach(Wording::useStandIns);
+    if (sent == Schema.PLAIN) {
+      simplify(schema);
     }
     ObjectNode format = JsonNodeFactory.instance.objectNode().put("type", "json_schema");
     format.putObject("json_schema").put("name", name).put("strict", true).set("schema", schema);
     return new SerializedString(format.toString());
+  }
+
+  private static void simplify(JsonNode schema) {
+    if (schema instanceof ObjectNode part) {
+      part.remove(CONSTRAINTS);
+      useStandIns(part.path("enum"));
+      simplify(part.path("items"));
+      part.path("properties").forEach(Wording::simplify);
+      part.path("anyOf").forEach(Wording::simplify);
+    }
   }
 
   private static void useStandIns(JsonNode choices) {

@@ -31,10 +31,10 @@ public record SiteEstimate(
     double answer =
         switch (function) {
           case EMBED -> 0;
-          case CLASSIFY, FILTER, SENTIMENT -> 5;
-          case TRANSLATE -> textTokens;
-          case SUMMARIZE, EXTRACT -> 50;
-          case COMPLETE, AGGREGATE -> 150;
+          case CLASSIFY, FILTER, SENTIMENT, SCORE -> 5;
+          case TRANSLATE, REDACT -> textTokens;
+          case COMPLETE, AGGREGATE, GENERATE -> 150;
+          default -> 50;
         };
     int cap = site.model().maxOutputTokens();
     double requests =

@@ -3,6 +3,7 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -60,12 +61,19 @@ final class FunctionTableBinder {
         : source;
   }
 
-  /** json_to_record and its kin, which read each column from the member of its name. */
+  /**
+   * json_to_record and its kin, and ai_generate, which read each column from the member of its
+   * name.
+   */
   Source bind(FromItem.RecordTable table) {
     scope.findings().countSource();
     Call call = table.call();
     CallBinder.checkPlain(call);
     Target.checkDistinct(table.columns().stream().map(Column::name).toList());
+    if (call.name().equals(ModelFunction.GENERATE.sqlName())) {
+      return members(
+          table, Rel.ONE_ROW, new ModelCallBinder(scope).generate(call, table.columns()));
+    }
     SqlType json = call.name().startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON;
     List<Term> arguments = scope.bindAll(CallBinder.positional(call));
     if (arguments.size() != 1 || !Casts.isImplicit(arguments.getFirst().type(), json)) {
@@ -78,6 +86,10 @@ final class FunctionTableBinder {
       rel = new Rel.Generate(rel, List.of(elements), null, false);
       object = elements.variables().getFirst();
     }
+    return members(table, rel, object);
+  }
+
+  private Source members(FromItem.RecordTable table, Rel rel, Term object) {
     List<Field> fields = new ArrayList<>();
     for (Column column : table.columns()) {
       fields.add(new Field(column.name(), member(scope.findings().repeated(object), column)));

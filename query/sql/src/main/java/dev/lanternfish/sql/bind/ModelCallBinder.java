@@ -3,8 +3,11 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Agreement;
+import dev.lanternfish.core.model.ColumnSchema;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.PromptArgument;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@code ai_} functions. */
 final class ModelCallBinder {
   private static final String MODEL_ARGUMENT = "model";
+  private static final String CHOICES_ARGUMENT = "choices";
   private static final String ERROR = "ai_error";
   private static final String SOURCE = "ai_source";
   private static final String SIMILARITY = "ai_similarity";
@@ -57,23 +61,19 @@ final class ModelCallBinder {
 
   Term bind(Call call) {
     ModelFunction function = FUNCTIONS.get(call.name());
-    for (String name : call.named().keySet()) {
-      boolean known =
-          name.equals(MODEL_ARGUMENT)
-              ? !Set.of(ERROR, SOURCE).contains(call.name())
-              : AgreementBinder.takes(function, name);
-      if (!known) {
-        throw new SqlException(
-            SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
-      }
+    if (function == ModelFunction.GENERATE) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "ai_generate belongs in FROM, as in ai_generate(body, 'Read this.') AS x (topic text)");
     }
+    checkNames(call, function);
     if (function == ModelFunction.AGGREGATE) {
       return aggregate(call);
     }
     CallBinder.checkPlain(call);
     if (function != null) {
       List<Term> arguments =
-          arguments(call, scope.bindAll(call.arguments()), function.parameterTypes());
+          PromptBinder.complete(call, function, positional(call, function), scope);
       return answer(
           function,
           model(call, function.modelKind()),
@@ -86,6 +86,49 @@ final class ModelCallBinder {
       case SIMILARITY -> similarity(call);
       default -> countTokens(call);
     };
+  }
+
+  /** The JSON object that ai_generate's columns are read from. */
+  Term generate(Call call, List<Column> columns) {
+    ModelFunction function = ModelFunction.GENERATE;
+    checkNames(call, function);
+    Expression written = call.named().get(CHOICES_ARGUMENT);
+    String choices =
+        written == null ? null : typing.constantText(scope.bind(written), CHOICES_ARGUMENT);
+    List<Term> schema =
+        List.of(
+            Terms.text(PromptArgument.SCHEMA.sqlName()),
+            Terms.text(ColumnSchema.of(columns, choices == null ? "{}" : choices)));
+    return answer(
+        function,
+        model(call, Model.Kind.CHAT),
+        PromptBinder.complete(
+            call, function, Terms.concat(positional(call, function), schema), scope));
+  }
+
+  private static void checkNames(Call call, @Nullable ModelFunction function) {
+    for (String name : call.named().keySet()) {
+      boolean known =
+          switch (name) {
+            case MODEL_ARGUMENT -> !Set.of(ERROR, SOURCE).contains(call.name());
+            case CHOICES_ARGUMENT -> function == ModelFunction.GENERATE;
+            default -> AgreementBinder.takes(function, name) || PromptBinder.takes(function, name);
+          };
+      if (!known) {
+        throw new SqlException(
+            SqlState.UNDEFINED_FUNCTION, call.name() + " has no argument named \"" + name + "\"");
+      }
+    }
+  }
+
+  /** A schema stands in place of ai_extract's fields. */
+  private List<Term> positional(Call call, ModelFunction function) {
+    List<Term> given = scope.bindAll(call.arguments());
+    if (!call.named().containsKey(PromptArgument.SCHEMA.sqlName())) {
+      return arguments(call, given, function.parameterTypes());
+    }
+    Term noFields = new Term.Literal(SqlType.arrayOf(SqlType.TEXT), List.of());
+    return Terms.concat(arguments(call, given, List.of(SqlType.TEXT)), List.of(noFields));
   }
 
   private Term answer(ModelFunction function, Model model, List<Term> arguments) {
@@ -197,7 +240,11 @@ final class ModelCallBinder {
     return answer(
         ModelFunction.AGGREGATE,
         model(call, Model.Kind.CHAT),
-        List.of(texts, typing.argument(instruction, SqlType.TEXT)));
+        PromptBinder.complete(
+            call,
+            ModelFunction.AGGREGATE,
+            List.of(texts, typing.argument(instruction, SqlType.TEXT)),
+            scope));
   }
 
   private Rel.AggregateValue collectTexts(Call call, Rel.AggregateValue value, Term instruction) {

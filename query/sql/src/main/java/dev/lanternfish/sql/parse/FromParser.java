@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -82,7 +83,7 @@ final class FromParser {
     }
     if (calls.atCall()) {
       Expression.Call call = calls.call();
-      return call.name().matches("jsonb?_to_record(set)?")
+      return call.name().matches("jsonb?_to_record(set)?|ai_generate")
           ? records(call)
           : functions(List.of(call));
     }
@@ -115,7 +116,12 @@ final class FromParser {
 
   private FromItem records(Expression.Call call) {
     tokens.accept("as");
-    String name = tokens.at("(") ? call.name() : tokens.name();
+    String name = tokens.atName() ? tokens.name() : call.name();
+    if (!tokens.at("(")) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          call.name() + " needs a column definition list, as in AS x (name text, due date)");
+    }
     return new FromItem.RecordTable(
         call,
         name,

@@ -1,0 +1,28 @@
+package dev.lanternfish.core.model;
+
+import java.util.Locale;
+
+/**
+ * A named argument that shapes a question. Each that a call has follows its positional arguments as
+ * two more, the name and the value, so it may differ from row to row as they may.
+ */
+public enum PromptArgument {
+  INSTRUCTIONS,
+  /** A text, or an array of them. */
+  EXAMPLES,
+  DESCRIPTIONS,
+  MAX_TOKENS,
+  SCHEMA;
+
+  public String sqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean appliesTo(ModelFunction function) {
+    return switch (this) {
+      case INSTRUCTIONS, EXAMPLES, MAX_TOKENS -> function.modelKind() == Model.Kind.CHAT;
+      case DESCRIPTIONS -> function == ModelFunction.CLASSIFY;
+      case SCHEMA -> function == ModelFunction.EXTRACT;
+    };
+  }
+}

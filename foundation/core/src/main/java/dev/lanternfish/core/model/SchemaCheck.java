@@ -1,0 +1,198 @@
+package dev.lanternfish.core.model;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits a model's JSON to a schema that {@link SchemaReader} has read. It mends only what changes no
+ * meaning: a number in quotes, a label's case, a property that nobody asked for.
+ */
+final class SchemaCheck {
+  /** Our own keyword, which is never sent: the size that a number of a SQL type stays below. */
+  static final String MAGNITUDE = "x-magnitude";
+
+  static final Set<String> BOUNDS =
+      Set.of(
+          "minimum",
+          "maximum",
+          "exclusiveMinimum",
+          "exclusiveMaximum",
+          "minLength",
+          "maxLength",
+          "minItems",
+          "maxItems");
+
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final int MAX_DIGITS = 37;
+  private static final Pattern NUMBER = Pattern.compile("-?\\d{1,37}(\\.\\d{1,37})?");
+  private static final String DATE = "(?!0000)\\d{4}-\\d\\d-\\d\\d";
+  private static final String TIME =
+      "([01]\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d{1,9})?)?(Z|[+-](0\\d|1[0-4]):[0-5]\\d)?";
+  private static final Map<String, Pattern> FORMATS =
+      Map.of(
+          "date", Pattern.compile(DATE),
+          "time", Pattern.compile(TIME),
+          "date-time", Pattern.compile(DATE + "[T ]" + TIME),
+          "uuid", Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"));
+
+  private SchemaCheck() {}
+
+  /** Null if the value does not fit. */
+  static @Nullable JsonNode fit(JsonNode schema, JsonNode given) {
+    JsonNode value = given.isMissingNode() ? null : given;
+    if (value != null && schema.has("anyOf")) {
+      value = firstFit(schema.get("anyOf"), value);
+    }
+    if (value != null && schema.has("enum")) {
+      value = choice(schema.get("enum"), value);
+    }
+    if (value != null && schema.has("type")) {
+      value = ofType(schema, value);
+    }
+    return value == null ? null : content(schema, value);
+  }
+
+  static boolean admits(JsonNode schema, String type) {
+    return schema.path("type").valueStream().anyMatch(each -> each.asText().equals(type));
+  }
+
+  static boolean requires(JsonNode schema, String property) {
+    return schema.path("required").valueStream().anyMatch(each -> each.asText().equals(property));
+  }
+
+  /** An alternative that needs no mending goes first. */
+  private static @Nullable JsonNode firstFit(JsonNode alternatives, JsonNode value) {
+    List<JsonNode> fits =
+        alternatives.valueStream().map(each -> fit(each, value)).filter(Objects::nonNull).toList();
+    return fits.stream().anyMatch(fit -> fit.toString().equals(value.toString()))
+        ? value
+        : fits.stream().findFirst().orElse(null);
+  }
+
+  private static @Nullable JsonNode choice(JsonNode choices, JsonNode value) {
+    for (JsonNode choice : choices) {
+      if (choice.isNumber() && value.isNumber()
+          ? choice.asDouble() == value.asDouble()
+          : choice.equals(value)) {
+        return value;
+      }
+    }
+    List<String> labels =
+        choices.valueStream().filter(JsonNode::isTextual).map(JsonNode::textValue).toList();
+    String label = Labels.match(labels, value);
+    return label == null ? null : NODES.textNode(label);
+  }
+
+  private static @Nullable JsonNode ofType(JsonNode schema, JsonNode value) {
+    String type =
+        switch (value.getNodeType()) {
+          case OBJECT -> "object";
+          case ARRAY -> "array";
+          case STRING -> "string";
+          case BOOLEAN -> "boolean";
+          case NUMBER -> "number";
+          default -> "null";
+        };
+    if (admits(schema, type)) {
+      return value;
+    }
+    if (value.isNumber() && admits(schema, "integer") && isSane(value.decimalValue())) {
+      BigDecimal number = value.decimalValue().stripTrailingZeros();
+      return number.scale() <= 0 ? NODES.numberNode(number.toBigInteger()) : null;
+    }
+    if (value.isTextual() && NUMBER.matcher(value.textValue()).matches()) {
+      return ofType(schema, NODES.numberNode(new BigDecimal(value.textValue())));
+    }
+    return value.isNumber() && admits(schema, "string") ? NODES.textNode(value.asText()) : null;
+  }
+
+  private static @Nullable JsonNode content(JsonNode schema, JsonNode value) {
+    return switch (value.getNodeType()) {
+      case OBJECT -> object(schema, value);
+      case ARRAY -> array(schema, value);
+      case STRING -> isGoodText(schema, value.textValue()) ? value : null;
+      case NUMBER -> isGoodNumber(schema, value.decimalValue()) ? value : null;
+      default -> value;
+    };
+  }
+
+  /** Strict output has no optional property, so a null in one stands for its absence. */
+  private static @Nullable JsonNode object(JsonNode schema, JsonNode value) {
+    boolean open = !schema.has("properties");
+    ObjectNode object = NODES.objectNode();
+    for (var property : (open ? value : schema.get("properties")).properties()) {
+      String name = property.getKey();
+      JsonNode fitted = fit(schema.path("properties").path(name), value.path(name));
+      if (fitted != null) {
+        object.set(name, fitted);
+      } else if (value.hasNonNull(name) || requires(schema, name)) {
+        return null;
+      }
+    }
+    boolean allUnknown =
+        value.propertyStream().noneMatch(p -> schema.path("properties").has(p.getKey()));
+    return !open && !value.isEmpty() && allUnknown ? null : object;
+  }
+
+  private static @Nullable JsonNode array(JsonNode schema, JsonNode value) {
+    ArrayNode array = NODES.arrayNode();
+    for (JsonNode element : value) {
+      JsonNode fitted = fit(schema.path("items"), element);
+      if (fitted == null) {
+        return null;
+      }
+      array.add(fitted);
+    }
+    return isWithin(schema, "minItems", "maxItems", array.size()) ? array : null;
+  }
+
+  private static boolean isGoodText(JsonNode schema, String text) {
+    String format = schema.path("format").asText();
+    Pattern pattern = FORMATS.get(format);
+    return isWithin(schema, "minLength", "maxLength", text.codePointCount(0, text.length()))
+        && (pattern == null || pattern.matcher(text).matches())
+        && (pattern == null || !format.startsWith("date") || isDay(text.substring(0, 10)));
+  }
+
+  private static boolean isDay(String date) {
+    try {
+      return LocalDate.parse(date).getYear() > 0;
+    } catch (DateTimeException _) {
+      return false;
+    }
+  }
+
+  private static boolean isGoodNumber(JsonNode schema, BigDecimal number) {
+    double value = number.doubleValue();
+    return isSane(number)
+        && isWithin(schema, "minimum", "maximum", value)
+        && value > schema.path("exclusiveMinimum").asDouble(Double.NEGATIVE_INFINITY)
+        && value < schema.path("exclusiveMaximum").asDouble(Double.POSITIVE_INFINITY)
+        && isBelow(number.abs(), schema.path(MAGNITUDE).asText());
+  }
+
+  private static boolean isBelow(BigDecimal size, String magnitude) {
+    return !NUMBER.matcher(magnitude).matches() || size.compareTo(new BigDecimal(magnitude)) < 0;
+  }
+
+  /** Within what every SQL type of number can read, and short when it is written out. */
+  private static boolean isSane(BigDecimal number) {
+    return number.scale() <= MAX_DIGITS && (long) number.precision() - number.scale() <= MAX_DIGITS;
+  }
+
+  private static boolean isWithin(JsonNode schema, String least, String most, double value) {
+    return value >= schema.path(least).asDouble(Double.NEGATIVE_INFINITY)
+        && value <= schema.path(most).asDouble(Double.POSITIVE_INFINITY);
+  }
+}

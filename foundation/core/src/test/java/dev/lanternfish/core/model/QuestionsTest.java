@@ -1,0 +1,194 @@
+package dev.lanternfish.core.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** JSON is written with single quotes here. */
+class QuestionsTest {
+  /** Users have paid for answers under these. Change none. */
+  @Test
+  void identitiesAreFrozen() {
+    assertThat(identity(ModelFunction.SUMMARIZE))
+        .isEqualTo(
+            "[\"\",\"quill\",0.0,false,\"SUMMARIZE\","
+                + "\"Summarize the user's text in one or two sentences.\",\"null\",0]");
+    assertThat(
+            List.of(
+                identity(ModelFunction.COMPLETE),
+                identity(
+                    ModelFunction.CLASSIFY, List.of("a", "b"), "descriptions", List.of("c", "d")),
+                identity(ModelFunction.FILTER, "Late?", "instructions", "x", "examples", "y"),
+                identity(ModelFunction.SENTIMENT),
+                identity(ModelFunction.TRANSLATE, "French"),
+                identity(ModelFunction.EXTRACT, List.of("id")),
+                identity(ModelFunction.EXTRACT, List.of(), "schema", json("{'type':'string'}")),
+                identity(ModelFunction.GENERATE, "Read.", "schema", column(SqlType.INTEGER)),
+                identity(ModelFunction.REDACT),
+                identity(ModelFunction.SCORE, "urgency"),
+                identity(ModelFunction.EMBED),
+                identity(ModelFunction.AGGREGATE, "Sum up.")))
+        .extracting(String::hashCode)
+        .containsExactly(
+            -2071438664,
+            1336700655,
+            1087309050,
+            -392182190,
+            1604484169,
+            -904451443,
+            1081381792,
+            1151747581,
+            778729931,
+            2125334587,
+            -160562346,
+            674665788);
+  }
+
+  @Test
+  void namedArgumentsFollowTheFunctionsOwnInstruction() {
+    Question question =
+        ModelFunction.CLASSIFY.question(
+            List.of(
+                List.of("a", "b"),
+                "instructions",
+                "Be strict.",
+                "examples",
+                List.of("x is a"),
+                "descriptions",
+                Arrays.asList(null, "the rest"),
+                "max_tokens",
+                7L));
+
+    assertThat(question.instruction())
+        .endsWith(json("['a','b']\n'b': the rest\nBe strict.\nExample: x is a"));
+    assertThat(question.size()).isEqualTo(new Question.Size(7, 0, true));
+    assertThat(Json.read(Json.write(question), Question.class)).isEqualTo(question);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SMALLINT  | 32767                     | 32767
+          SMALLINT  | 32768                     |
+          INTEGER   | '12'                      | 12
+          INTEGER   | 12.0                      | 12
+          INTEGER   | 12.5                      |
+          BIGINT    | 9223372036854775808       |
+          NUMERIC   | '12 euros'                |
+          REAL      | 1e300                     |
+          REAL      | 1e-300                    |
+          BOOLEAN   | 'maybe'                   |
+          TEXT      | 5                         | '5'
+          TEXT      | ['a']                     |
+          DATE      | null                      | null
+          DATE      | '2028-02-29'              | '2028-02-29'
+          DATE      | '2027-02-29'              |
+          DATE      | 'tomorrow'                |
+          TIMESTAMP | '2027-01-05 23:59Z'       | '2027-01-05 23:59Z'
+          TIMESTAMP | '2027-01-05T23:59+19:00'  |
+          TIME      | '25:00'                   |
+          UUID      | '1-2-3-4-5'               |
+          """)
+  void aColumnTakesOnlyWhatItsTypeHolds(Kind kind, String value, String expected) {
+    assertThat(fit(column(SqlType.of(kind)), "{'c':" + value + "}"))
+        .isEqualTo(expected == null ? null : json("{'c': " + expected + "}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'properties':{'a':{'type':'string'}}}                  | {'a':null,'b':1} | {}
+          {'properties':{'a':{'type':'string'}}}                  | {'b':1}          |
+          {'properties':{'a':{'type':'string'}},'required':['a']} | {}               |
+          {'type':'object'}                                       | {'bb':1,'c':[]}  | {'c': [], 'bb': 1}
+          {'items':{'enum':['Red',1]},'maxItems':2}               | ['red',1.0]      | ['Red', 1.0]
+          {'items':{'enum':['Red',1]},'maxItems':2}               | [1,1,1]          |
+          {'anyOf':[{'type':'string'},{'type':'integer'}]}        | 5                | 5
+          {'type':'number','exclusiveMaximum':5}                  | 5                |
+          {'type':'string','minLength':2}                         | '😀'             |
+          """)
+  void aDocumentFitsItsSchema(String schema, String value, String expected) {
+    assertThat(fit(json(schema), value)).isEqualTo(expected == null ? null : json(expected));
+  }
+
+  @Test
+  void anOptionalPropertyIsAskedForAsNullable() {
+    AnswerShape.Written shape =
+        document(json("{'properties':{'a':{'type':'string'}},'title':'t'}"));
+
+    assertThat(shape.schema())
+        .hasToString(
+            json(
+                "{'properties':{'a':{'anyOf':[{'type':'string'},{'type':'null'}]}},"
+                    + "'type':'object','required':['a'],'additionalProperties':false}"));
+  }
+
+  @Test
+  void referencesCannotMultiplyASchema() {
+    String part = "{'const':'%s'}".formatted("x".repeat(100_000));
+    String uses = ",{'$ref':'#/$defs/a'}".repeat(20).substring(1);
+
+    assertThatThrownBy(
+            () -> document(json("{'$defs':{'a':%s},'anyOf':[%s]}".formatted(part, uses))))
+        .hasMessageContaining("over 1 MB");
+  }
+
+  @Test
+  void whatWasStoredUnderALaxerCheckIsNoAnswer() {
+    AnswerShape text = new AnswerShape.Text();
+    assertThat(List.of("", " ", "<think>hmm</think>Late.", "Late."))
+        .map(stored -> text.isAnswer(stored.getBytes(UTF_8)))
+        .containsExactly(false, false, false, true);
+  }
+
+  private static String column(SqlType type) {
+    return ColumnSchema.of(List.of(new Column("c", type)), "{}");
+  }
+
+  private static AnswerShape.Written document(String schema) {
+    return (AnswerShape.Written)
+        ModelFunction.EXTRACT.question(List.of(List.of(), "schema", schema)).shape();
+  }
+
+  private static String fit(String schema, String value) {
+    byte[] stored = document(schema).encode(Json.read(json(value).getBytes(UTF_8), JsonNode.class));
+    return stored == null ? null : new String(stored, UTF_8);
+  }
+
+  private static String identity(ModelFunction function, Object... arguments) {
+    var gateway =
+        new Gateway(
+            "main",
+            URI.create("http://127.0.0.1/v1"),
+            new Quota(0, 0, 0, 0),
+            null,
+            Duration.ZERO,
+            Gateway.Http.AUTO);
+    var model =
+        new Model("m", gateway, function.modelKind(), "quill", 1, 2, 0, 99, 1, Duration.ZERO, 0);
+    return new String(AnswerIdentity.of(model, function.question(List.of(arguments))), UTF_8);
+  }
+
+  private static String json(String singleQuoted) {
+    return singleQuoted.replace('\'', '"');
+  }
+}
