@@ -47,7 +47,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
       long answerMemoryBytes,
       long answerDiskBytes,
       Map<String, String> environment) {
-    public static final long DEFAULT_ANSWER_DISK_BYTES = 16L << 30;
 
     @Override
     public String toString() {

@@ -63,6 +63,12 @@ final class NodeCommand extends ServerCommand {
   NodeMemory memory = NodeMemory.parse("4g");
 
   @Option(
+      names = "--answer-disk",
+      defaultValue = "${env:LANTERNFISH_ANSWER_DISK:-16g}",
+      description = "How much of its directory a worker fills with stored answers.")
+  String answerDisk = "";
+
+  @Option(
       names = "--name",
       description = "Unique in the cluster. By default made from the role, address and directory.")
   @Nullable String name;
@@ -116,7 +122,14 @@ final class NodeCommand extends ServerCommand {
         dir,
         new NodeConfig.Addresses(listen, host, port, sqlPort, httpPort),
         memory,
+        answerDiskBytes(),
         new Secrets(System.getenv()),
         tlsCert == null || tlsKey == null ? null : new NodeConfig.Certificate(tlsCert, tlsKey));
+  }
+
+  private long answerDiskBytes() {
+    long bytes = NodeMemory.parseBytes(answerDisk);
+    checkArgument(bytes >= 16 << 20, "--answer-disk must be at least 16m");
+    return bytes;
   }
 }

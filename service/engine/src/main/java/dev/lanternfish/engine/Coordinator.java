@@ -154,6 +154,7 @@ public final class Coordinator implements Backend, AutoCloseable {
           "database \"%s\" does not exist: connect to \"%s\""
               .formatted(database, QualifiedName.DATABASE));
     }
+    services.coordinators().checkNotCutOff();
     return sessions.open(user, settings, client);
   }
 

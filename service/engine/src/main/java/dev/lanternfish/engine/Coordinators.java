@@ -2,6 +2,8 @@ package dev.lanternfish.engine;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -36,6 +38,21 @@ public final class Coordinators {
 
   public boolean isKeeper() {
     return membership.keeper().filter(self().name()::equals).isPresent();
+  }
+
+  /** Fails at once, so that the client moves to another coordinator. */
+  public void checkNotCutOff() {
+    if (isCutOff()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "coordinator \"%s\" is cut off from the cluster's keeper: use another one, or try again"
+              .formatted(self().name()));
+    }
+  }
+
+  /** Whether the other nodes take this one for lost. */
+  public boolean isCutOff() {
+    return membership.isCutOff();
   }
 
   /** The live coordinators. */

@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
                     directory.answers(),
                     config.memory().callQueueBytes(),
                     config.memory().answerStoreBytes(),
-                    CallService.Config.DEFAULT_ANSWER_DISK_BYTES,
+                    config.answerDiskBytes(),
                     config.secrets().apiKeys())));
     started.complete(calls);
     tasks =
@@ -143,7 +143,10 @@ public final class Node implements AutoCloseable {
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
-    endpoints.readyWhile(() -> cluster.membership().member(config.name()).isPresent());
+    endpoints.readyWhile(
+        () ->
+            cluster.membership().member(config.name()).isPresent()
+                && !cluster.membership().isCutOff());
     LOG.info(
         "{} serves nodes on port {} and HTTP on {}{}",
         config.name(),

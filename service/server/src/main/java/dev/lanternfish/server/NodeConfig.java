@@ -17,6 +17,7 @@ public record NodeConfig(
     Path dir,
     Addresses addresses,
     NodeMemory memory,
+    long answerDiskBytes,
     Secrets secrets,
     @Nullable Certificate certificate) {
   /** PEM files for SQL clients and the console. Without them the node signs its own certificate. */

@@ -23,11 +23,14 @@ public record NodeMemory(long totalBytes) {
 
   /** Reads a size such as 4g or 1500m. */
   public static NodeMemory parse(String text) {
+    return new NodeMemory(parseBytes(text));
+  }
+
+  public static long parseBytes(String text) {
     Matcher size = SIZE.matcher(text.toLowerCase(Locale.ROOT));
     checkArgument(size.matches(), "'%s' is not a size such as 4g or 1500m", text);
-    return new NodeMemory(
-        (long)
-            (Double.parseDouble(size.group(1)) * (size.group(2).equals("g") ? 1024 * MIB : MIB)));
+    return (long)
+        (Double.parseDouble(size.group(1)) * (size.group(2).equals("g") ? 1024 * MIB : MIB));
   }
 
   public long heapBytes() {

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,6 +95,15 @@ final class SegmentReader {
       List<Entry> all = Entry.salvage(read(new Range(0, Math.toIntExact(file.size()))));
       Lists.partition(all, 4096).forEach(reader);
     }
+  }
+
+  boolean isSound() {
+    if (answerOffsets.length == 0 || answerOffsets[Deal.SHARDS] != file.size()) {
+      return false;
+    }
+    return Stream.of(fingerprintOffsets, answerOffsets)
+        .flatMap(offsets -> ranges(offsets, Segment.allShards()).stream())
+        .allMatch(range -> Records.scan(read(range), (_, _) -> {}));
   }
 
   private static boolean decodeFingerprints(byte[] record, List<Fingerprint> into) {

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.answers;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.cluster.Deal;
@@ -123,6 +124,20 @@ class SegmentTest {
       damaged[at] ^= (byte) (1 << random.nextInt(8));
       int least = at < sound.length - Entry.size(entries) ? 300 : 299;
       assertThat(readable(damaged, entries)).as("byte %d", at).isEqualTo(least);
+    }
+  }
+
+  @Test
+  void verifyingNamesAFileWithAnyBitFlipped() {
+    upload(samples.entries(50, 37));
+    ObjectStore.Listed file = store.list(Shelf.ROOT).getFirst();
+    byte[] sound = store.get(file.key()).orElseThrow();
+    AnswerFiles.verify(store, file);
+    for (int at = 0; at < sound.length; at += 37) {
+      byte[] damaged = sound.clone();
+      damaged[at] ^= 4;
+      store.put(file.key(), damaged);
+      assertThatThrownBy(() -> AnswerFiles.verify(store, file)).hasMessageContaining(file.key());
     }
   }
 

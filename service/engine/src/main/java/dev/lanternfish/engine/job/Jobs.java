@@ -114,8 +114,9 @@ public final class Jobs {
     Coordinators coordinators = services.coordinators();
     List<JobEntry> others = runningJobs().stream().filter(job -> !isOurs(job)).toList();
     others.stream().map(JobEntry::holder).distinct().forEach(this::askForClaims);
-    // While the store is down nobody claims a job, and that is no holder's fault.
-    if (!readsCatalog()) {
+    // While the store is down nobody claims a job, and that is no holder's fault. To a
+    // coordinator that is cut off, every holder seems dead.
+    if (!readsCatalog() || coordinators.isCutOff()) {
       return;
     }
     takeovers

@@ -365,6 +365,10 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     return new Scope(services, this, activity, parameters);
   }
 
+  void checkNotCutOff() {
+    services.coordinators().checkNotCutOff();
+  }
+
   Registry<Prepared> statements() {
     return statements;
   }

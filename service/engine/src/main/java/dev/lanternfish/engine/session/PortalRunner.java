@@ -80,6 +80,8 @@ final class PortalRunner {
       checkNotStopped();
       if (resumed) {
         session.checkMayResume(activity);
+      } else if (listing && !(statement instanceof TransactionStatement)) {
+        session.checkNotCutOff();
       }
       transaction.rerun().begin(statement);
       tag = persist(activity, () -> attempt(portal, resumed, maxRows, isLast));

@@ -1,0 +1,16 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+
+/** The files of answers in a store. None is ever overwritten, but small ones are merged away. */
+public final class AnswerFiles {
+  private AnswerFiles() {}
+
+  /** Reads a whole file, and fails with its name if it is damaged. Other keys pass. */
+  public static void verify(ObjectStore store, ObjectStore.Listed file) {
+    if (Segment.Name.parse(file.key()).isPresent() && !new SegmentReader(store, file).isSound()) {
+      throw StoreException.damaged(store.uri(file.key()), null);
+    }
+  }
+}
