@@ -1,5 +1,8 @@
 package dev.lanternfish.sql;
 
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import java.time.Instant;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -12,6 +15,17 @@ import org.jspecify.annotations.Nullable;
 public interface CatalogView {
   /** The table or view of that name, by the search path if the name has no schema. */
   Optional<Relation> relation(QualifiedName name);
+
+  /** A table as it was committed at a time, with the columns that it had then. */
+  default Relation asOf(Relation table, Instant time) {
+    throw hasNoHistory(table.name());
+  }
+
+  static SqlException hasNoHistory(QualifiedName name) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        "FOR SYSTEM_TIME AS OF needs a table in the store, and \"" + name + "\" is not one");
+  }
 
   /** Fails with 42501 unless the user holds the privilege. */
   void checkPrivilege(Relation relation, Privilege privilege);

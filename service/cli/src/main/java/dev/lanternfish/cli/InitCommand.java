@@ -14,7 +14,7 @@ final class InitCommand implements Runnable {
   @Override
   public void run() {
     try (ObjectStore store = options.open()) {
-      System.out.println(
+      options.print(
           (Catalogs.init(store) ? "Made a store at " : "There is already a store at ")
               + store.uri(""));
     }

@@ -1,5 +1,7 @@
 package dev.lanternfish.cli;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.store.ObjectStore;
 import java.net.URI;
@@ -14,11 +16,22 @@ final class StoreOptions {
   @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
   @Nullable URI s3Endpoint;
 
+  @Spec(Spec.Target.MIXEE) CommandSpec command;
+
   NodeConfig.Store config() {
     return new NodeConfig.Store(location, s3Endpoint);
   }
 
   ObjectStore open() {
     return config().open(System.getenv());
+  }
+
+  /** Opens a second place, by default at the store's endpoint. */
+  ObjectStore openOther(String other, @Nullable URI endpoint) {
+    return new NodeConfig.Store(other, endpoint == null ? s3Endpoint : endpoint).open(System.getenv());
+  }
+
+  void print(String line) {
+    command.commandLine().getOut().println(line);
   }
 }

@@ -40,6 +40,10 @@ import software.amazon.awssdk.utils.BinaryUtils;
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3Store implements ObjectStore {
   private static final Duration DENIAL_LIMIT = Duration.ofSeconds(20);
+
+  /** Once an object has proved to be lost, others may be too, and are not each waited for. */
+  private static final Duration BELIEF = Duration.ofMinutes(1);
+
   private static final int ATTEMPTS = 6;
   private static final int CONNECTIONS = 128;
   private static final int PRECONDITION_FAILED = 412;
@@ -48,6 +52,7 @@ public final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private volatile long believeUntilNanos = System.nanoTime();
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
@@ -137,7 +142,12 @@ public final class S3Store implements ObjectStore {
   public <T> T require(String key, Supplier<Optional<T>> read) {
     for (Patience patience = new Patience(Sleeper.SYSTEM, DENIAL_LIMIT); ; patience.pause()) {
       Optional<T> found = read.get();
-      if (found.isPresent() || patience.isSpent() || Thread.currentThread().isInterrupted()) {
+      if (found.isEmpty() && patience.isSpent()) {
+        believeUntilNanos = System.nanoTime() + BELIEF.toNanos();
+      }
+      if (found.isPresent()
+          || System.nanoTime() - believeUntilNanos < 0
+          || Thread.currentThread().isInterrupted()) {
         return found.orElseThrow(() -> StoreException.missing(uri(key)));
       }
     }

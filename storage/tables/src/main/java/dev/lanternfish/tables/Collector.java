@@ -43,6 +43,9 @@ final class Collector {
   private final CatalogSnapshot newest;
   private final Set<String> needed = new HashSet<>();
 
+  /** The folders of the tables that some version needs. */
+  private final Set<String> kept = new HashSet<>();
+
   /** Folders of which it is not known what they need. */
   private final Set<String> unreadable = new HashSet<>();
 
@@ -58,8 +61,7 @@ final class Collector {
   int sweep(long formerHorizon) {
     List<Replaced<TableEntry>> replaced =
         catalog.replacedSince(formerHorizon, newest, TableEntry.PREFIX, TableEntry.class);
-    Collection<TableEntry> current = TableEntry.all(newest);
-    current.forEach(this::keep);
+    TableEntry.all(newest).forEach(this::keep);
     replaced.stream()
         .filter(old -> old.until() > Retention.horizon(newest, old.value().folder()))
         .forEach(old -> keep(old.value()));
@@ -69,7 +71,7 @@ final class Collector {
     Set<String> adopted =
         Stream.of(
                 adopted(newest).stream(),
-                current.stream().map(TableEntry::folder),
+                kept.stream(),
                 replaced.stream().map(old -> old.value().folder()))
             .flatMap(folders -> folders)
             .filter(folder -> !folder.startsWith(mark))
@@ -132,6 +134,7 @@ final class Collector {
   }
 
   private void keep(TableEntry entry) {
+    kept.add(entry.folder());
     if (unreadable.contains(entry.folder()) || !need(entry.metadataLocation())) {
       return;
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * longer commit, so whatever it wrote is garbage for certain, however long it was paused. A job's
  * pin is the exception: it keeps one version of some tables, and the files written on it.
  */
-final class Retention {
+public final class Retention {
   /** How long a replaced version stays readable without a pin, for other engines too. */
   static final Duration PERIOD = Duration.ofHours(24);
 
@@ -31,8 +31,8 @@ final class Retention {
   /**
    * @param folders those of the tables that the job uses; null if that is not known
    */
-  record Pin(long version, @Nullable Set<String> folders) {
-    boolean holds(TableEntry table) {
+  public record Pin(long version, @Nullable Set<String> folders) {
+    public boolean holds(TableEntry table) {
       return folders == null || folders.contains(table.folder());
     }
   }
@@ -50,7 +50,7 @@ final class Retention {
     return Math.max(horizon(catalog), vacuumOf(catalog, folder).reached());
   }
 
-  static Collection<Pin> pins(CatalogSnapshot catalog) {
+  public static Collection<Pin> pins(CatalogSnapshot catalog) {
     return catalog.list(JOB_PINS, Pin.class).values();
   }
 
@@ -101,8 +101,15 @@ final class Retention {
     return moved.isEmpty() ? moved : moved.and(lapsed);
   }
 
+  /** For a restored store, which has no earlier version and none of the original's coordinators. */
+  public static Change startAt(CatalogSnapshot restored, long version) {
+    return restored.list(NODE_PINS, Long.class).keySet().stream()
+        .map(node -> Change.NONE.delete(NODE_PINS + node))
+        .reduce(Change.NONE.put(HORIZON, version), Change::and);
+  }
+
   /** A pin of format 1 is a bare version. */
-  static Change upgrade(CatalogSnapshot old) {
+  public static Change upgrade(CatalogSnapshot old) {
     Change change = Change.NONE;
     for (Map.Entry<String, Long> pin : old.list(JOB_PINS, Long.class).entrySet()) {
       change = change.put(JOB_PINS + pin.getKey(), new Pin(pin.getValue(), null));

@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Optional;
 
 /** What the catalog holds for a table: where its current Iceberg metadata file is. */
-record TableEntry(TableName name, String metadataLocation) {
+public record TableEntry(TableName name, String metadataLocation) {
   static final String PREFIX = "table/";
 
-  static String key(TableName name) {
+  public static String key(TableName name) {
     return PREFIX
         + URLEncoder.encode(name.schema(), UTF_8)
         + "/"
@@ -26,7 +26,7 @@ record TableEntry(TableName name, String metadataLocation) {
     return catalog.get(key(name), TableEntry.class);
   }
 
-  static Collection<TableEntry> all(CatalogSnapshot catalog) {
+  public static Collection<TableEntry> all(CatalogSnapshot catalog) {
     return catalog.list(PREFIX, TableEntry.class).values();
   }
 
@@ -43,7 +43,7 @@ record TableEntry(TableName name, String metadataLocation) {
     return FileNames.parse(FileNames.key(metadataLocation)).orElseThrow().folder();
   }
 
-  Change put() {
+  public Change put() {
     return Change.NONE.put(key(name), this);
   }
 }

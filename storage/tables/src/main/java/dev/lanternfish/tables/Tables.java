@@ -29,19 +29,20 @@ public final class Tables {
   /** For each open transaction, or one that is being begun, the oldest version that it needs. */
   private final Map<Object, Long> openVersions = new ConcurrentHashMap<>();
 
+  private volatile Supplier<OptionalLong> oldestInUse = this::oldestOpenVersion;
+
   public Tables(Storage storage, Catalog catalog) {
     this.storage = storage;
     this.catalog = catalog;
   }
 
-  /** Migrates from format 1, which did not record the store's location; but its tables name it. */
-  public static Change upgrade(CatalogSnapshot old, ObjectStore store) {
+  /** Refuses a copy of a store of format 1, which did not record the store's location; but its tables name it. */
+  public static void requireOwnFiles(CatalogSnapshot old, ObjectStore store) {
     TableEntry.all(old).stream()
         .map(TableEntry::metadataLocation)
         .map(file -> file.substring(0, file.length() - FileNames.key(file).length()))
         .distinct()
         .forEach(location -> Catalogs.requireAt(store, location));
-    return Retention.upgrade(old);
   }
 
   /** Starts a transaction that sees every commit acknowledged so far. */
@@ -69,11 +70,7 @@ public final class Tables {
     return open(new Transaction(this, storage, base, new FileNames(base, true)), newest);
   }
 
-  /** Once committed, keeps a version of every table for a job. See {@link Transaction#pin}. */
-  public static Change pin(String holder, long version) {
-    return Change.NONE.put(Retention.JOB_PINS + holder, new Retention.Pin(version, null));
-  }
-
+  /** Undoes {@link Transaction#pin}. */
   public static Change unpin(String holder) {
     return Change.NONE.delete(Retention.JOB_PINS + holder);
   }
@@ -104,18 +101,18 @@ public final class Tables {
    * Protects this coordinator's open transactions for another day, and deletes what has been
    * garbage for a day or was vacuumed. Every coordinator calls it, at least hourly.
    *
-   * @param oldestInUse asks all coordinators for their {@link #oldestOpenVersion}
    * @return the number of files deleted
    */
-  public int collectGarbage(Supplier<OptionalLong> oldestInUse) {
-    return collectGarbage(Instant.now(), oldestInUse);
-  }
-
   public int collectGarbage() {
-    return collectGarbage(this::oldestOpenVersion);
+    return collectGarbage(Instant.now());
   }
 
-  int collectGarbage(Instant now, Supplier<OptionalLong> oldestInUse) {
+  /** Takes a way to ask all coordinators for the least of their {@link #oldestOpenVersion}s. */
+  public void learnOldestInUseFrom(Supplier<OptionalLong> coordinators) {
+    oldestInUse = coordinators;
+  }
+
+  int collectGarbage(Instant now) {
     renewPin();
     long target = catalog.versionAt(now.minus(Retention.PERIOD));
     // A transaction that begins after the question has this version at least.

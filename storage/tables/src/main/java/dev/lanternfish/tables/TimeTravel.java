@@ -18,14 +18,16 @@ final class TimeTravel {
   /** Takes a table as a committed version of the catalog has it. */
   static Replaced<TableEntry> find(
       Catalog catalog, CatalogSnapshot base, TableEntry table, Instant time) {
-    if (time.isBefore(Instant.now().minus(Retention.PERIOD))) {
-      throw notKept(table, "versions are kept for " + Retention.PERIOD.toHours() + " hours");
-    }
     CatalogSnapshot newest = catalog.snapshot();
+    long horizon = Retention.horizon(newest);
+    Instant oldest = horizon == CatalogSnapshot.ABSENT ? time : catalog.commitAt(horizon).time();
+    if (time.isBefore(oldest)) {
+      throw notKept(table, "the oldest version that is kept is from " + oldest);
+    }
     var found =
         new Replaced<>(table, base.version(TableEntry.key(table.name())), base.version() + 1);
-    // What is under the horizon was committed more than a period ago, and may have been pruned.
-    while (found.since() > Retention.horizon(newest)) {
+    // What is under the horizon was committed before the time, and may have been pruned.
+    while (found.since() > horizon) {
       Commit commit = catalog.commitAt(found.since());
       if (!commit.time().isAfter(time)) {
         break;

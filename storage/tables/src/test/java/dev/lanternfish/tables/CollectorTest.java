@@ -91,7 +91,11 @@ class CollectorTest {
   @Test
   void aJobKeepsItsSnapshotWithNoCoordinatorUntilItLetsGo() {
     long version = one.catalog.snapshot().version();
-    one.catalog.commit(_ -> Tables.pin("nightly", version));
+    try (Transaction trial = one.tables.begin()) {
+      trial.table(T);
+      one.catalog.bookmark(version);
+      one.catalog.commit(_ -> trial.pin("nightly"));
+    }
     other.commit(transaction -> transaction.drop(T));
     runForDays(other);
 

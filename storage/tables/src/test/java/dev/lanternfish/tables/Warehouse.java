@@ -72,7 +72,7 @@ final class Warehouse {
 
   /** Collects as a coordinator that hears from no other. */
   int collect(Instant now) {
-    return tables.collectGarbage(now, tables::oldestOpenVersion);
+    return tables.collectGarbage(now);
   }
 
   void create(String partitioning, TableColumn... columns) {

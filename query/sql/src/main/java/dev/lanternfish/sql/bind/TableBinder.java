@@ -1,5 +1,9 @@
 package dev.lanternfish.sql.bind;
 
+import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.syntax.Expression;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -32,10 +36,16 @@ final class TableBinder {
     Supplier<Output> common =
         table.name().schema() == null ? environment.commonTables().get(table.name().name()) : null;
     if (common != null) {
+      if (table.asOf() != null) {
+        throw CatalogView.hasNoHistory(table.name());
+      }
       return Source.of(common.get().computed(), table.name(), table.alias());
     }
     Relation relation = find(table.name(), environment);
     environment.catalog().checkPrivilege(relation, Privilege.SELECT);
+    if (table.asOf() instanceof Expression time) {
+      relation = asOf(relation, time, scope);
+    }
     Output output =
         switch (relation) {
           case Relation.Table stored -> scan(stored);
@@ -45,6 +55,25 @@ final class TableBinder {
       environment.findings().noteRelation(relation.name(), output.fields());
     }
     return Source.of(output, relation.name(), table.alias());
+  }
+
+  private static Relation asOf(Relation relation, Expression time, Scope scope) {
+    Typing typing = scope.typing();
+    Term instant =
+        typing.required(
+            scope.inner(Source.NONE, Clause.FROM).bind(time),
+            SqlType.TIMESTAMPTZ,
+            "FOR SYSTEM_TIME AS OF");
+    if (typing.constant(instant, "a time to read a table at") instanceof Long micros) {
+      return scope
+          .environment()
+          .catalog()
+          .asOf(relation, Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    }
+    if (typing.isDescribing()) {
+      return relation;
+    }
+    throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "FOR SYSTEM_TIME AS OF must not be null");
   }
 
   /** Each row is drawn on its own, whichever method is named. */

@@ -101,7 +101,9 @@ final class FromParser {
     tokens.accept("only");
     QualifiedName name = tokens.qualifiedName();
     tokens.accept("*");
-    FromItem.TableName table = new FromItem.TableName(name, alias());
+    Expression asOf =
+        tokens.accept("for", "system_time", "as", "of") ? expressions.expression() : null;
+    FromItem.TableName table = new FromItem.TableName(name, asOf, alias());
     return tokens.accept("tablesample") ? sample(table) : table;
   }
 

@@ -143,7 +143,8 @@ final class SchemaParser {
     if (tokens.atStatementEnd()) {
       throw SqlException.unsupported("compacting all tables at once");
     }
-    return new SchemaStatement.Compact(tokens.qualifiedName());
+    return new SchemaStatement.Compact(
+ tokens.qualifiedName(), tokens.accept("retain") ? tokens.string() : null);
   }
 
   private Statement comment() {

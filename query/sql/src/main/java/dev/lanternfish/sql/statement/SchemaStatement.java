@@ -39,8 +39,8 @@ public sealed interface SchemaStatement extends Statement {
 
   record Truncate(List<QualifiedName> names) implements SchemaStatement {}
 
-  /** {@code OPTIMIZE [TABLE] t} or {@code VACUUM [FULL] t}: merges small files. */
-  record Compact(QualifiedName name) implements SchemaStatement {}
+  /** {@code OPTIMIZE [TABLE] t} or {@code VACUUM [FULL] t [RETAIN 'period']}: merges small files, and deletes the versions that were replaced before the period. */
+  record Compact(QualifiedName name, @Nullable String retain) implements SchemaStatement {}
 
   /** {@code COMMENT ON TABLE | VIEW | COLUMN}. A null text removes the comment. */
   record Comment(QualifiedName relation, @Nullable String column, @Nullable String text)

@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FromItem {
   record Alias(String name, List<String> columnNames) {}
 
-  record TableName(QualifiedName name, @Nullable Alias alias) implements FromItem {}
+  /**
+   * @param asOf the time in FOR SYSTEM_TIME AS OF
+   */
+  record TableName(QualifiedName name, @Nullable Expression asOf, @Nullable Alias alias)
+      implements FromItem {
+    public TableName(QualifiedName name, @Nullable Alias alias) {
+      this(name, null, alias);
+    }
+  }
 
   record Derived(QueryExpression query, boolean lateral, @Nullable Alias alias)
       implements FromItem {}

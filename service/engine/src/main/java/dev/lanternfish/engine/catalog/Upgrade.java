@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.catalog;
 
+import dev.lanternfish.tables.Retention;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.Tables;
@@ -10,13 +11,16 @@ import java.util.List;
  * as {@code ObjectNode}, since today's records may no longer fit them.
  */
 public final class Upgrade {
+  public static final Migration STEPS =
+      Migration.of(List.of(Retention::upgrade, ModelUpgrade::changeOf));
+
   private Upgrade() {}
 
+  /** For a store that is upgraded where it is, which a copy must not be. */
   public static Migration of(ObjectStore store) {
-    return Migration.of(
-        List.of(
-            // Comes first, so that a copy is refused as it is.
-            old -> Tables.upgrade(old, store),
-            ModelUpgrade::changeOf));
+    return old -> {
+      Tables.requireOwnFiles(old, store);
+      return STEPS.changeOf(old);
+    };
   }
 }

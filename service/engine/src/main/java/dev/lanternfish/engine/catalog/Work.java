@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.catalog;
 
+import dev.lanternfish.store.catalog.Change;
+import java.util.function.Function;
+import java.util.Optional;
+import java.time.Instant;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -90,6 +94,27 @@ public final class Work implements AutoCloseable {
     return staged
         .table(relation.tableName())
         .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
+  }
+
+  public Table tableAsOf(RelationEntry relation, Instant time) {
+    return staged.tableAsOf(relation.tableName(), time);
+  }
+
+  /** Something about a table, for a list of all tables, which a damaged one must not break. */
+  public <T> Optional<T> describe(RelationEntry relation, Function<Table, T> property) {
+    try {
+      return Optional.of(property.apply(table(relation)));
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED && e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** See {@link Transaction#pin}. */
+  public Change pin(String job) {
+    return staged.pin(job);
   }
 
   /** The way to stage changes to tables. */

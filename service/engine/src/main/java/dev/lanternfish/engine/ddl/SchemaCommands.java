@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.engine.settings.Quantities;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.tables.Tables;
+import java.time.temporal.ChronoUnit;
+import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
@@ -36,7 +42,7 @@ public final class SchemaCommands {
       case SchemaStatement.Compact compact ->
           done(
               "VACUUM",
-              () -> new TableRewrites(scope).compact(scope.names().require(compact.name())));
+              () -> vacuum(compact));
       case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
       case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
     };
@@ -45,6 +51,35 @@ public final class SchemaCommands {
   private static String done(String tag, Runnable command) {
     command.run();
     return tag;
+  }
+
+  private void vacuum(SchemaStatement.Compact compact) {
+    RelationEntry relation = scope.names().require(compact.name());
+    if (compact.retain() instanceof String retain) {
+      Duration period = retention(retain);
+      Tables tables = scope.services().tables();
+      Work work = scope.transaction();
+      work.changeTables().relyOnColumns(relation.tableName());
+      work.afterCommit(
+          _ -> {
+            // Its own snapshot would keep the files that it has just replaced.
+            work.close();
+            tables.retain(relation.tableName(), period);
+            tables.collectGarbage();
+          });
+    }
+    new TableRewrites(scope).compact(relation);
+  }
+
+  private static Duration retention(String text) {
+    try {
+      Duration period = Quantities.duration(text, ChronoUnit.HOURS);
+      Tables.requireWithinRetention(period);
+      return period;
+    } catch (IllegalArgumentException e) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid value for RETAIN: " + e.getMessage());
+    }
   }
 
   private void alter(SchemaStatement.AlterRelation alter) {

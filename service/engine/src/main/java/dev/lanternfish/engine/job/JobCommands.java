@@ -100,7 +100,7 @@ public final class JobCommands {
             if (!isSubmitted(catalog, name, statement)) {
               catalog.put(JobEntry.KEYSPACE, name, job);
               catalog.put(JobDefinition.KEYSPACE, name, definition);
-              catalog.add(Tables.pin(name, definition.catalogVersion()));
+              catalog.add(trial.pin(name));
             }
           });
       jobs.announce(job);

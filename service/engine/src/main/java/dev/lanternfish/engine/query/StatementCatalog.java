@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -48,6 +49,7 @@ public final class StatementCatalog implements CatalogView {
 
   private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
+  private boolean readsThePast;
 
   public StatementCatalog(Scope scope) {
     this(scope, new BindingEffects());
@@ -65,6 +67,9 @@ public final class StatementCatalog implements CatalogView {
 
   /** The relations that have been looked up here, leaving out those inside views. */
   public List<Dependency> dependencies() {
+    if (readsThePast) {
+      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF in a view");
+    }
     return List.copyOf(used);
   }
 
@@ -84,6 +89,16 @@ public final class StatementCatalog implements CatalogView {
     return found;
   }
 
+  @Override
+  public Relation asOf(Relation table, Instant time) {
+    if (BuiltInTables.find(table.name()).isPresent()
+        || !(entry(table.name()).body() instanceof RelationEntry.Stored)) {
+      throw CatalogView.hasNoHistory(table.name());
+    }
+    readsThePast = true;
+    return stored(scope.transaction().tableAsOf(entry(table.name()), time));
+  }
+
   /** A table in our store, as the transaction has it now. */
   public static Relation.Table stored(Table table) {
     return new Relation.Table(
@@ -94,10 +109,10 @@ public final class StatementCatalog implements CatalogView {
         table.source());
   }
 
-  /** A relation's columns. An external table that cannot be read has those it was defined with. */
+  /** A relation's columns. A table that cannot be read has none or, if external, those it was defined with. */
   public static List<ColumnDefinition> columns(Scope scope, RelationEntry entry) {
     return switch (entry.body()) {
-      case RelationEntry.Stored _ -> stored(scope.transaction().table(entry)).columns();
+      case RelationEntry.Stored _ -> scope.transaction().describe(entry, table -> stored(table).columns()).orElse(List.of());
       case RelationEntry.External external ->
           definitions(
               scope

@@ -69,7 +69,7 @@ final class InformationSchema {
             SqlType.NAME,
             null,
             "user_defined_type_catalog user_defined_type_schema user_defined_type_name")
-        .text("is_insertable_into", relation -> yesOrNo(relation.stored().isPresent()))
+        .text("is_insertable_into", relation -> yesOrNo(relation.isStored()))
         .constant(SqlType.TEXT, "NO", "is_typed")
         .constant(SqlType.TEXT, null, "commit_action");
   }
@@ -127,7 +127,7 @@ final class InformationSchema {
         .constant(SqlType.TEXT, "NO", "identity_cycle")
         .constant(SqlType.TEXT, "NEVER", "is_generated")
         .constant(SqlType.TEXT, null, "generation_expression")
-        .text("is_updatable", attribute -> yesOrNo(attribute.relation().stored().isPresent()));
+        .text("is_updatable", attribute -> yesOrNo(attribute.relation().isStored()));
   }
 
   private static BuiltInTable<Grant> grants(String name, Predicate<String> counts) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.system;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
@@ -129,7 +130,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   /** Such as {@code partitioning=month("at")}, or null if it has none. */
   @Nullable List<String> options() {
-    Map<String, String> options = stored().map(Table::options).orElse(Map.of());
+    Map<String, String> options = stored(Table::options).orElse(Map.of());
     return options.isEmpty()
         ? null
         : options.entrySet().stream()
@@ -142,10 +143,14 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   }
 
   /** Reads the table's metadata from the store, as {@link #columns} does. */
-  Optional<Table> stored() {
+  <T> Optional<T> stored(Function<Table, T> property) {
     return Optional.ofNullable(entry)
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
-        .map(scope.transaction()::table);
+        .flatMap(relation -> scope.transaction().describe(relation, property));
+  }
+
+  boolean isStored() {
+    return entry != null && entry.body() instanceof RelationEntry.Stored;
   }
 
   List<ColumnDefinition> columns() {

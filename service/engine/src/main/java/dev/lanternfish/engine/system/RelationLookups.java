@@ -36,11 +36,11 @@ final class RelationLookups {
             .oid("oid", named -> named.relation().oid())
             .text("name", named -> named.spellings().getFirst())
             .bool("visible", Named::visible)
-            .bigint("rows", named -> named.relation().stored().map(Table::rows).orElse(null))
-            .bigint("bytes", named -> named.relation().stored().map(Table::bytes).orElse(0L))
+            .bigint("rows", named -> named.relation().stored(Table::rows).orElse(null))
+            .bigint("bytes", named -> named.relation().stored(Table::bytes).orElse(0L))
             .bigint(
                 "files",
-                named -> named.relation().stored().map(table -> table.files().size()).orElse(null))
+                named -> named.relation().stored(table -> table.files().size()).orElse(null))
             .column(
                 "privileges", SqlType.arrayOf(SqlType.TEXT), named -> named.relation().privileges())
             .text("view_sql", named -> named.relation().viewSql()),

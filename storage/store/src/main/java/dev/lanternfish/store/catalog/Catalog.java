@@ -221,7 +221,7 @@ public final class Catalog {
         return base;
       }
       if (base.lastEntry() == null) {
-        untilAnswered(patience, () -> Head.create(store, base.version()));
+        untilAnswered(patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT));
       }
       Entry entry = Entry.of(base, combined);
       Entry winner = decide(base.version() + 1, entry);

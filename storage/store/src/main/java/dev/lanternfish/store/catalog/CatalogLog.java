@@ -32,10 +32,18 @@ final class CatalogLog {
   private static final int CHECKPOINTS_KEPT = 3;
 
   /** Stands in for a pruned entry, and stops a node that knows only format 1. */
-  private static final byte[] BLANK = "{\"format\":2}".getBytes(US_ASCII);
+  static final byte[] BLANK = "{\"format\":2}".getBytes(US_ASCII);
 
   @JsonIgnoreProperties("format")
-  record Checkpoint(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {}
+  record Checkpoint(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {
+    static Checkpoint of(CatalogSnapshot snapshot) {
+      return new Checkpoint(snapshot.version(), snapshot.lastEntry(), snapshot.entries());
+    }
+
+    CatalogSnapshot snapshot() {
+      return new CatalogSnapshot(version, lastEntry, entries);
+    }
+  }
 
   private final ObjectStore store;
 
@@ -112,6 +120,14 @@ final class CatalogLog {
     return sound.size() < 2 ? CatalogSnapshot.ABSENT : sound.getFirst();
   }
 
+  List<Long> checkpoints() {
+    return numbers(CHECKPOINTS);
+  }
+
+  Optional<CatalogSnapshot> readCheckpoint(long version) {
+    return whole(CHECKPOINTS, version);
+  }
+
   String checkpointFolder() {
     return store.uri(CHECKPOINTS);
   }
@@ -156,7 +172,7 @@ final class CatalogLog {
 
   private Optional<CatalogSnapshot> soundCheckpoint(long version) {
     try {
-      return whole(CHECKPOINTS, version);
+      return readCheckpoint(version);
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
@@ -173,14 +189,12 @@ final class CatalogLog {
               if (copy.version() != version) {
                 throw StoreException.damaged(store.uri(key(folder, version)), null);
               }
-              return new CatalogSnapshot(version, copy.lastEntry(), copy.entries());
+              return copy.snapshot();
             });
   }
 
   private void write(String folder, CatalogSnapshot snapshot) {
-    store.put(
-        key(folder, snapshot.version()),
-        Sealed.write(new Checkpoint(snapshot.version(), snapshot.lastEntry(), snapshot.entries())));
+    store.put(key(folder, snapshot.version()), Sealed.write(Checkpoint.of(snapshot)));
   }
 
   private List<Long> numbers(String folder) {

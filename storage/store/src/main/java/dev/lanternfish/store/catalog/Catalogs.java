@@ -24,16 +24,16 @@ public final class Catalogs {
     if (Patience.untilAnswered(catalog::snapshot).version() != CatalogSnapshot.ABSENT) {
       return false;
     }
-    requireEmpty(store);
+    // An init that was interrupted, or runs at the same time, may have written these.
+    requireEmpty(store, List.of(RacingCheck.FOLDER, Head.KEY, CatalogLog.entryKey(1)));
     RacingCheck.verify(store);
     StoreIdentity identity = newIdentity(store);
     catalog.commit(newest -> StoreIdentity.of(newest).isEmpty() ? identity.put() : Change.NONE);
     return catalog.identity().equals(identity);
   }
 
-  /** Allows for what an init that was interrupted, or runs at the same time, has written. */
-  public static void requireEmpty(ObjectStore store) {
-    List<String> ours = List.of(RacingCheck.FOLDER, Head.KEY, CatalogLog.entryKey(1));
+  /** Refuses a place that holds any key without one of these prefixes. */
+  public static void requireEmpty(ObjectStore store, List<String> ours) {
     store.list("").stream()
         .map(ObjectStore.Listed::key)
         .filter(key -> ours.stream().noneMatch(key::startsWith))
@@ -41,7 +41,7 @@ public final class Catalogs {
         .ifPresent(
             key -> {
               throw refusal(
-                  "a new store needs an empty place, but \"%s\" holds \"%s\"", store.uri(""), key);
+                  "an empty place is needed, but \"%s\" holds \"%s\"", store.uri(""), key);
             });
   }
 

@@ -26,8 +26,8 @@ record Head(long version, long floor, Cell cell) {
   }
 
   /** False if there is a head. */
-  static boolean create(ObjectStore store, long version) {
-    return store.swap(KEY, null, format(version, CatalogSnapshot.ABSENT));
+  static boolean create(ObjectStore store, long version, long floor) {
+    return store.swap(KEY, null, format(version, floor));
   }
 
   /** False if the stored head is no longer this one. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.DataFiles;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -146,6 +148,34 @@ public final class TableEditor {
         table, staged -> staged.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
   }
 
+  /** A table in another store, to which its data files have been copied under the same keys. */
+  public String relocate(TableFiles source, ObjectStore store) {
+    TableMetadata old = source.table();
+    ObjectNode json = toJson(old);
+    json.remove(List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
+    json.put("location", store.uri(FileNames.key(old.location())));
+    return snapshot(
+        TableMetadataParser.fromJson(json),
+        staged -> {
+          AppendFiles append = staged.newAppend();
+          Stream.ofNullable(old.currentSnapshot())
+              .flatMap(snapshot -> source.manifests(snapshot).stream())
+              .flatMap(manifest -> source.dataFiles(manifest).stream())
+              .map(
+                  file ->
+                      DataFiles.builder(old.spec())
+                          .copy(file)
+                          .withPath(store.uri(FileNames.key(file.location())))
+                          .build())
+              .forEach(append::appendFile);
+          return append;
+        });
+  }
+
+  private static ObjectNode toJson(TableMetadata table) {
+    return Json.read(TableMetadataParser.toJson(table).getBytes(UTF_8), ObjectNode.class);
+  }
+
   private static DataFile dataFile(TableMetadata table, WrittenFile file) {
     return (DataFile)
         ContentFileParser.fromJson(
@@ -167,8 +197,7 @@ public final class TableEditor {
    * stepped would fail the write. The catalog orders versions, so those logs are not kept.
    */
   private static TableMetadata withoutHistory(TableMetadata table) {
-    ObjectNode json =
-        Json.read(TableMetadataParser.toJson(table).getBytes(UTF_8), ObjectNode.class);
+    ObjectNode json = toJson(table);
     json.remove(List.of("metadata-log", "snapshot-log"));
     JsonNode current = json.path("current-snapshot-id");
     json.withArrayProperty("snapshots")

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.io;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.DirectoryStore;
@@ -22,12 +24,27 @@ public final class Locations implements AutoCloseable {
   private final S3Settings s3;
   private final Map<String, ObjectStore> buckets = new ConcurrentHashMap<>();
 
+  private final @Nullable UnaryOperator<String> keys;
+
   public Locations(ObjectStore own, S3Settings s3) {
+    this(own, s3, null);
+  }
+
+  /** Finds everything in one store, under the key that a function gives for each URI. */
+  public static Locations within(ObjectStore store, UnaryOperator<String> keys) {
+    return new Locations(store, S3Settings.NONE, keys);
+  }
+
+  private Locations(ObjectStore own, S3Settings s3, @Nullable UnaryOperator<String> keys) {
+    this.keys = keys;
     this.own = own;
     this.s3 = s3;
   }
 
   public Location resolve(String uri) {
+    if (keys != null) {
+      return new Location(own, keys.apply(uri));
+    }
     String root = own.uri("");
     if (uri.startsWith(root) && !uri.contains("..")) {
       return new Location(own, uri.substring(root.length()));

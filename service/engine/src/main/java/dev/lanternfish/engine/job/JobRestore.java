@@ -1,0 +1,31 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import java.util.List;
+
+/** What becomes of jobs in a restored store, which spends nothing until it is told to. */
+public final class JobRestore {
+  private JobRestore() {}
+
+  /** A backup has a job's answers but not its pieces, so a resumed job scans again. */
+  public static Change pauseAll(CatalogSnapshot backup) {
+    var reason = new SqlException(SqlState.QUERY_CANCELED, "the store was restored from a backup");
+    Edit pause =
+        catalog -> {
+          for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
+            if (job.isRunning()) {
+              catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason));
+            }
+            catalog
+                .get(JobFiles.Entry.KEYSPACE, job.name())
+                .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of()))
+                .ifPresent(none -> catalog.put(JobFiles.Entry.KEYSPACE, job.name(), none));
+          }
+        };
+    return pause.changeOf(backup);
+  }
+}

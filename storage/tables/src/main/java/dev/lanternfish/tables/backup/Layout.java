@@ -1,0 +1,17 @@
+package dev.lanternfish.tables.backup;
+
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Migration;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * What the layers above tables keep in a store.
+ *
+ * @param folders those to copy besides the tables. A file in one may be replaced by another at any
+ *     time, provided that the other is written first
+ * @param check reads a file of those folders, and throws if it is damaged
+ * @param upgrade makes a catalog of format 1 one of format 2
+ */
+public record Layout(
+    List<String> folders, BiConsumer<ObjectStore, String> check, Migration upgrade) {}

@@ -1,0 +1,87 @@
+package dev.lanternfish.tables.backup;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.RacingCheck;
+import dev.lanternfish.store.catalog.CatalogCopies;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.Retention;
+import dev.lanternfish.tables.TableEntry;
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableEditor;
+import dev.lanternfish.tables.io.Locations;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Makes a new store from a backup, or from a copy of a store. Data files are copied, and Iceberg's
+ * metadata, which names absolute locations, is written afresh.
+ */
+public final class Restore {
+  private static final String CLAIM = "restoring.json";
+
+  private Restore() {}
+
+  /**
+   * A run that was interrupted leaves no store, and can be repeated.
+   *
+   * @param pause stops whatever would start to run by itself
+   */
+  public static Totals run(
+      ObjectStore from, ObjectStore store, Layout layout, Function<CatalogSnapshot, Change> pause) {
+    Source source = new Source(from, layout, Source::fail);
+    if (CatalogCopies.holdsCatalog(store)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "there is already a store at \"" + store.uri("") + "\": choose an empty place");
+    }
+    Claim.make(CLAIM, from, store);
+    RacingCheck.verify(store);
+
+    Map<Boolean, List<Source.File>> isData =
+        source.tableFiles(Source::fail).stream()
+            .collect(Collectors.partitioningBy(Source.File::isData));
+    Parallel.map(isData.getOrDefault(false, List.of()), file -> source.read(file, _ -> {}));
+    List<Source.File> files =
+        Stream.concat(isData.getOrDefault(true, List.of()).stream(), source.otherFiles().stream())
+            .toList();
+    Totals copied = Totals.of(Parallel.map(files, file -> source.copy(file, store)));
+
+    CatalogSnapshot catalog = source.catalog();
+    TableEditor editor =
+        new TableEditor(
+            new MetadataFiles(Locations.within(store, FileNames::key)),
+            new FileNames(catalog, false));
+    Map<String, String> moved =
+        Parallel.map(
+                source.tables(), old -> Map.entry(old, editor.relocate(source.table(old), store)))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    CatalogCopies.install(
+        store,
+        relocated(catalog, moved).with(pause.apply(catalog)),
+        source.pinned().stream().map(version -> relocated(version, moved)).toList(),
+        first -> Retention.startAt(catalog, first));
+    store.delete(CLAIM);
+    return copied;
+  }
+
+  /** In a job's version, the tables that it does not read were not copied, and are left out. */
+  private static CatalogSnapshot relocated(CatalogSnapshot catalog, Map<String, String> moved) {
+    Change change = Change.NONE;
+    for (TableEntry table : TableEntry.all(catalog)) {
+      String location = moved.get(table.metadataLocation());
+      change =
+          location == null
+              ? change.delete(TableEntry.key(table.name()))
+              : change.and(new TableEntry(table.name(), location).put());
+    }
+    return catalog.with(change);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.lanternfish.tables.backup;
+
+import static java.util.function.Function.identity;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogCopies;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Sleeper;
+import dev.lanternfish.store.catalog.StoreIdentity;
+import dev.lanternfish.tables.Retention;
+import dev.lanternfish.tables.TableEntry;
+import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.TableFiles;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.parquet.ParquetFiles;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+
+/**
+ * One version of a store, a copy of one or a backup. Its files are read from where it is, whatever
+ * location its tables name.
+ */
+final class Source {
+  private static final int READ_AT_ONCE = 4 << 20;
+
+  /** A file of the source. See {@link Inventory.File}. */
+  record File(String key, long size, Instant modified) {
+    boolean isData() {
+      return key.startsWith(FileNames.ROOT) && key.endsWith(".parquet");
+    }
+  }
+
+  private final ObjectStore store;
+  private final Layout layout;
+  private final CatalogSnapshot catalog;
+  private final Map<Long, CatalogSnapshot> pinned = new TreeMap<>();
+  private final Optional<Map<String, Inventory.File>> inventory;
+  private final MetadataFiles metadata;
+  private final ParquetFiles parquet;
+
+  /** Reports a job's version that cannot be read, and goes on without it. */
+  Source(ObjectStore store, Layout layout, Consumer<SqlException> problems) {
+    this.store = store;
+    this.layout = layout;
+    Locations locations = Locations.within(store, FileNames::key);
+    metadata = new MetadataFiles(locations);
+    parquet = new ParquetFiles(locations);
+    Optional<Inventory> backup = Inventory.newest(store);
+    inventory =
+        backup.map(
+            found ->
+                found.files().stream().collect(Collectors.toMap(Inventory.File::key, identity())));
+    if (backup.isPresent()) {
+      catalog = CatalogCopies.fromJson(backup.get().catalog());
+      backup.get().pinned().stream()
+          .map(CatalogCopies::fromJson)
+          .forEach(version -> pinned.put(version.version(), version));
+      return;
+    }
+    Catalog log = new Catalog(store, Sleeper.SYSTEM, layout.upgrade());
+    CatalogSnapshot newest = log.snapshot();
+    if (newest.version() == CatalogSnapshot.ABSENT) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FILE,
+          "there is no store, and no finished backup, at \"" + store.uri("") + "\"");
+    }
+    catalog = StoreIdentity.of(newest).isPresent() ? newest : log.snapshotAt(newest.version());
+    for (Retention.Pin pin : Retention.pins(catalog)) {
+      attempt(() -> pinned.computeIfAbsent(pin.version(), log::snapshotAt), problems);
+    }
+  }
+
+  static void fail(SqlException problem) {
+    throw problem;
+  }
+
+  static void attempt(Runnable read, Consumer<SqlException> problems) {
+    try {
+      read.run();
+    } catch (SqlException e) {
+      problems.accept(e);
+    }
+  }
+
+  ObjectStore store() {
+    return store;
+  }
+
+  CatalogSnapshot catalog() {
+    return catalog;
+  }
+
+  List<CatalogSnapshot> pinned() {
+    return List.copyOf(pinned.values());
+  }
+
+  /** The metadata files of the tables, and of the versions of them that jobs read. */
+  List<String> tables() {
+    Stream<TableEntry> held =
+        Retention.pins(catalog).stream()
+            .flatMap(
+                pin ->
+                    Stream.ofNullable(pinned.get(pin.version()))
+                        .flatMap(version -> TableEntry.all(version).stream())
+                        .filter(pin::holds));
+    return Stream.concat(TableEntry.all(catalog).stream(), held)
+        .map(TableEntry::metadataLocation)
+        .distinct()
+        .toList();
+  }
+
+  TableFiles table(String metadataLocation) {
+    return new TableFiles(metadata, metadata.table(metadataLocation));
+  }
+
+  /** Reports each file that cannot be read, and leaves out those that it would have named. */
+  List<File> tableFiles(Consumer<SqlException> problems) {
+    Map<String, File> files = new LinkedHashMap<>();
+    for (List<File> ofTable : Parallel.map(tables(), table -> filesOf(table, problems))) {
+      ofTable.forEach(file -> files.put(file.key(), file));
+    }
+    return List.copyOf(files.values());
+  }
+
+  private List<File> filesOf(String metadataLocation, Consumer<SqlException> problems) {
+    List<File> files = new ArrayList<>();
+    attempt(
+        () -> {
+          TableFiles table = table(metadataLocation);
+          files.add(metadataFile(metadataLocation));
+          for (Snapshot snapshot : table.table().snapshots()) {
+            for (ManifestFile manifest : table.manifests(snapshot)) {
+              attempt(
+                  () -> {
+                    table
+                        .dataFiles(manifest)
+                        .forEach(data -> files.add(file(data.location(), data.fileSizeInBytes())));
+                    files.add(metadataFile(manifest.path()));
+                  },
+                  problems);
+            }
+            files.add(metadataFile(snapshot.manifestListLocation()));
+          }
+        },
+        problems);
+    return files;
+  }
+
+  private File metadataFile(String uri) {
+    return file(uri, metadata.newInputFile(uri).getLength());
+  }
+
+  private static File file(String uri, long size) {
+    return new File(FileNames.key(uri), size, Instant.EPOCH);
+  }
+
+  /** The files outside the tables, as they are now. */
+  List<File> otherFiles() {
+    return inventory
+        .map(
+            listed ->
+                listed.values().stream()
+                    .filter(file -> !file.key().startsWith(FileNames.ROOT))
+                    .map(file -> new File(file.key(), file.size(), file.modified())))
+        .orElseGet(
+            () ->
+                layout.folders().stream()
+                    .flatMap(folder -> store.list(folder).stream())
+                    .map(file -> new File(file.key(), file.size(), file.modified())))
+        .toList();
+  }
+
+  /** Whether a failure to read a file means only that the running cluster has replaced it. */
+  boolean wasReplaced(File file) {
+    return inventory.isEmpty()
+        && !file.key().startsWith(FileNames.ROOT)
+        && store.stat(file.key()).filter(now -> now.size() == file.size()).isEmpty();
+  }
+
+  /** Reads a file piece by piece, checking it against every checksum that there is for it. */
+  Inventory.File read(File file, Consumer<byte[]> content) {
+    String uri = store.uri(file.key());
+    CRC32C crc = new CRC32C();
+    Consumer<byte[]> summed = content.andThen(crc::update);
+    if (file.isData()) {
+      if (store.require(file.key(), () -> store.stat(file.key())).size() != file.size()) {
+        throw StoreException.damaged(uri, null);
+      }
+      parquet.verify(new ScanSource.File(uri, file.size(), 0), summed);
+    } else {
+      readAsItIs(store, file.key(), file.size(), summed);
+    }
+    var read = new Inventory.File(file.key(), file.size(), file.modified(), (int) crc.getValue());
+    if (inventory.isPresent() && !read.equals(inventory.get().get(file.key()))) {
+      throw StoreException.damaged(uri, null);
+    }
+    return read;
+  }
+
+  /** Copies a file under the same key. A damaged one is not finished. */
+  Inventory.File copy(File file, ObjectStore target) {
+    try (ObjectStore.Upload upload = target.create(file.key())) {
+      Inventory.File copied = read(file, bytes -> upload.write(bytes, 0, bytes.length));
+      upload.finish();
+      return copied;
+    }
+  }
+
+  static void readAsItIs(ObjectStore store, String key, long size, Consumer<byte[]> content) {
+    try (ObjectStore.Reader reader = store.open(key)) {
+      for (long start = 0; start < size; start += READ_AT_ONCE) {
+        byte[] bytes = new byte[(int) Math.min(READ_AT_ONCE, size - start)];
+        reader.readFully(start, bytes, 0, bytes.length);
+        content.accept(bytes);
+      }
+    }
+  }
+}

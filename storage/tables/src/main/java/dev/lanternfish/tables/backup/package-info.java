@@ -1,0 +1,2 @@
+/** Backing up, restoring and verifying a store. */
+package dev.lanternfish.tables.backup;
