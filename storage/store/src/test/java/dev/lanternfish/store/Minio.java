@@ -53,11 +53,11 @@ public final class Minio implements AutoCloseable {
                 "MINIO_BROWSER", "off",
                 "MINIO_CALLHOME_ENABLE", "off"));
     process = command.start();
-    try (S3Client client = S3Store.client(settings())) {
+    try {
       await()
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
-          .untilAsserted(() -> client.createBucket(create -> create.bucket(BUCKET)));
+          .untilAsserted(() -> createBucket(BUCKET));
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -66,6 +66,12 @@ public final class Minio implements AutoCloseable {
 
   public static Path tool(String name) {
     return Path.of(System.getProperty("user.home"), ".cache/lanternfish/tools/bin", name);
+  }
+
+  public void createBucket(String name) {
+    try (S3Client client = S3Store.client(settings())) {
+      client.createBucket(create -> create.bucket(name));
+    }
   }
 
   public URI endpoint() {

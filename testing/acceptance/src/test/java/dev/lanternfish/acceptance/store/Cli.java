@@ -1,0 +1,33 @@
+package dev.lanternfish.acceptance.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cli.Main;
+import dev.lanternfish.store.Minio;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a run of the lanternfish command came to. */
+record Cli(int exitCode, String output) {
+  static Cli run(String... arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Main.class.getName());
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().putAll(Minio.CREDENTIALS);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Cli(process.waitFor(), output);
+  }
+
+  static String succeed(String... arguments) throws IOException, InterruptedException {
+    Cli run = run(arguments);
+    assertThat(run.exitCode()).as(run.output()).isZero();
+    return run.output();
+  }
+}

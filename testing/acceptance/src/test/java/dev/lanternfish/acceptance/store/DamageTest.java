@@ -1,0 +1,128 @@
+package dev.lanternfish.acceptance.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.google.common.io.MoreFiles;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each kind of stored file is damaged or removed while the cluster is down. */
+@Timeout(300)
+class DamageTest {
+  private static final List<String> TABLE_FILES = List.of(".parquet", "-m0", "-snap-", ".json");
+  private static final String ASK =
+      "SELECT n, ai_summarize('text ' || n) FROM generate_series(1, 50) n ORDER BY n";
+
+  @AutoClose private final TestCluster cluster = TestCluster.start(1, 1).withModels(500);
+  private final Path root = cluster.dir().resolve("store");
+  private final ObjectStore store = new DirectoryStore(root);
+
+  private enum Harm {
+    FLIPPED,
+    CUT,
+    REMOVED
+  }
+
+  private String harm(String key, Harm harm) {
+    byte[] content = store.get(key).orElseThrow();
+    content[content.length / 2] ^= 4;
+    switch (harm) {
+      case FLIPPED -> store.put(key, content);
+      case CUT -> store.put(key, Arrays.copyOf(content, content.length / 2));
+      case REMOVED -> store.delete(key);
+    }
+    return key;
+  }
+
+  private List<String> keys(String prefix) {
+    return store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
+  }
+
+  @Test
+  void damageIsNamedAndHarmsNothingElse() throws Exception {
+    Map<String, Runnable> harms = new TreeMap<>();
+    Map<String, String> fileOfTable = new TreeMap<>();
+    List<List<String>> answers;
+    try (Sql sql = cluster.connect()) {
+      answers = sql.rows(ASK);
+      sql.run("CREATE TABLE sound AS SELECT 42 AS n");
+      for (String kind : TABLE_FILES) {
+        for (Harm harm : Harm.values()) {
+          String table = "t" + harms.size();
+          List<String> before = keys("tables/");
+          sql.run("CREATE TABLE " + table + " AS SELECT generate_series(1, 100) AS n");
+          // Of two metadata files, the longer is the one with the rows.
+          String key =
+              store.list("tables/").stream()
+                  .filter(file -> !before.contains(file.key()) && file.key().contains(kind))
+                  .max(Comparator.comparingLong(ObjectStore.Listed::size))
+                  .orElseThrow()
+                  .key();
+          fileOfTable.put(table, key);
+          harms.put(table, () -> harm(key, harm));
+        }
+      }
+      sql.run("SET max_model_calls = 0");
+      sql.run("SUBMIT JOB stuck AS CREATE TABLE stuck AS SELECT ai_summarize('' || n) FROM sound");
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB stuck")).hasMessageContaining("max_model_calls");
+      for (int n = 0; keys("catalog/checkpoints/").size() < 2; n++) {
+        sql.run("COMMENT ON TABLE sound IS 'revision " + n + "'");
+      }
+    }
+    cluster.nodes().down();
+    Cli.succeed("verify", "--store=" + root);
+
+    harms.values().forEach(Runnable::run);
+    List<String> named = new ArrayList<>(fileOfTable.values());
+    named.add(harm(keys("catalog/checkpoints/").getLast(), Harm.CUT));
+    String bookmark = harm(keys("catalog/bookmarks/").getLast(), Harm.FLIPPED);
+    named.add(bookmark);
+    keys("answers/").forEach(key -> named.add(harm(key, Harm.CUT)));
+    MoreFiles.deleteRecursively(cluster.dir().resolve("nodes"));
+    Cli verify = Cli.run("verify", "--store=" + root);
+    assertThat(verify.exitCode()).isOne();
+    assertThat(verify.output()).contains(named).contains(named.size() + " missing or damaged");
+
+    String entry = keys("catalog/log/").getLast();
+    byte[] sound = store.get(entry).orElseThrow();
+    for (Harm harm : List.of(Harm.FLIPPED, Harm.REMOVED)) {
+      harm(entry, harm);
+      assertThatThrownBy(() -> cluster.nodes().up()).hasMessageContaining(entry);
+    }
+    store.put(entry, sound);
+
+    cluster.nodes().up();
+    try (Sql sql = cluster.connect()) {
+      fileOfTable.forEach(
+          (table, key) ->
+              assertThatThrownBy(() -> sql.run("SELECT sum(n) FROM " + table))
+                  .hasMessageContaining(key));
+      assertThatThrownBy(() -> sql.run("RESUME JOB stuck; WAIT FOR JOB stuck"))
+          .hasMessageContaining(bookmark);
+      assertThat(sql.rows(ASK)).isEqualTo(answers);
+      assertThat(sql.rows("SELECT table_name FROM information_schema.columns WHERE column_name = 'n'"))
+          .contains(List.of("sound"));
+      sql.run("SELECT * FROM pg_class; SELECT * FROM pg_attribute; SELECT * FROM system.relations");
+      sql.run("VACUUM sound RETAIN '0 hours'");
+      for (String table : fileOfTable.keySet()) {
+        sql.run("ALTER TABLE " + table + " RENAME TO broken");
+        sql.run("DROP TABLE broken");
+      }
+      sql.run("DROP JOB stuck");
+      assertThat(sql.number("SELECT n FROM sound")).isEqualTo(42);
+    }
+  }
+}
