@@ -148,7 +148,7 @@ class LongRunTest {
 
   @Test
   void aClockSteppedBackFailsNoWrite() throws Exception {
-    sql.run("CREATE TABLE steps AS SELECT 1 AS n; COMMIT; BEGIN; INSERT INTO steps SELECT 2 FROM steps");
+    sql.run("CREATE TABLE steps AS SELECT 1 AS n; COMMIT; BEGIN; INSERT INTO steps SELECT generate_series(2, 2)");
     other.run("INSERT INTO steps VALUES (4)");
 
     clock.jump(Duration.ofMinutes(-10), sql);

@@ -64,6 +64,7 @@ class RestoreDrillTest {
                 () -> {
                   while (!done.get()) {
                     writer.run("INSERT INTO orders VALUES (" + (acknowledged.get() + 1) + ")");
+                    Thread.sleep(25);
                     if (acknowledged.incrementAndGet() % 20 == 0) {
                       writer.run("OPTIMIZE orders");
                     }
