@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.plan.ScanSource;
 import java.util.List;
 
@@ -9,14 +12,28 @@ import java.util.List;
  *
  * @param rows an estimate
  * @param deletes the Iceberg delete files that apply to it
+ * @param following small files of the same partition, which are read after it and are in its rows
  */
 public record Split(
-    ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes) {
+    ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Split> following) {
   private static final long READER_BYTES = 2 << 20;
   private static final long MOST_BUFFERED_BYTES = 14 << 20;
 
   /** Deletes rows by position if {@code equalityFields} is empty. */
   public record DeleteFile(ScanSource.File file, List<Integer> equalityFields) {}
+
+  public Split(ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes) {
+    this(file, start, length, rows, deletes, List.of());
+  }
+
+  /** One split that reads several whole files. */
+  public static Split chain(List<Split> files) {
+    Split first = files.getFirst();
+    long rows = files.stream().mapToLong(Split::rows).sum();
+    return new Split(
+        first.file, 0, first.length, rows, List.of(), List.copyOf(files.subList(1, files.size())));
+  }
 
   public static Split whole(ScanSource.File file, long rows) {
     return new Split(file, 0, file.bytes(), rows, List.of());
@@ -24,6 +41,7 @@ public record Split(
 
   /** An estimate of the heap that reading it takes. */
   public long memoryBytes() {
-    return READER_BYTES + Math.min(2 * length, MOST_BUFFERED_BYTES);
+    long longest = following.stream().mapToLong(Split::length).reduce(length, Math::max);
+    return READER_BYTES + Math.min(2 * longest, MOST_BUFFERED_BYTES);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.iceberg.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.Json;
@@ -27,7 +28,6 @@ import org.apache.iceberg.expressions.Expressions;
 
 /** A table as a transaction sees it at one moment. Immutable. */
 public final class Table {
-  private static final long SMALL_FILE_BYTES = 32 << 20;
 
   private final TableEntry entry;
   private final MetadataFiles files;
@@ -85,26 +85,18 @@ public final class Table {
 
   /** The small data files that share a partition with another. Compaction rewrites these. */
   public List<String> smallFiles() {
-    return dataFiles()
-        .filter(file -> file.fileSizeInBytes() < SMALL_FILE_BYTES)
-        .collect(
-            Collectors.groupingBy(
-                file -> metadata.spec().partitionToPath(file.partition()),
-                TreeMap::new,
-                Collectors.toList()))
-        .values()
-        .stream()
-        .filter(partition -> partition.size() > 1)
-        .flatMap(partition -> partition.stream().map(DataFile::location))
+    return SmallFiles.mergeable(metadata.spec(), dataFiles().toList()).stream()
+        .map(DataFile::location)
         .toList();
   }
 
-  /** Whether this is the same table as an earlier one, and starts with the same columns. */
-  boolean continues(Table earlier) {
-    return id().equals(earlier.id())
-        && Collections.indexOfSubList(
-                metadata.schema().columns(), earlier.metadata.schema().columns())
-            == 0;
+  /** Those of a write's files that are too many for their partitions, and should be merged. */
+  public List<String> scatteredFiles(List<WrittenFile> written) {
+    List<DataFile> described =
+        written.stream().map(file -> TableEditor.dataFile(metadata, file)).toList();
+    return SmallFiles.scattered(metadata.spec(), described).stream()
+        .map(DataFile::location)
+        .toList();
   }
 
   TableMetadata metadata() {

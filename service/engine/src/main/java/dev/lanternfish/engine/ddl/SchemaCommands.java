@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.engine.query.Compaction;
+import dev.lanternfish.tables.Table;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
@@ -68,7 +70,8 @@ public final class SchemaCommands {
             tables.collectGarbage();
           });
     }
-    new TableRewrites(scope).compact(relation);
+    Table table = scope.transaction().table(relation);
+    Compaction.merge(scope, table, table.smallFiles());
   }
 
   private static Duration retention(String text) {

@@ -52,26 +52,6 @@ final class TableRewrites {
     }
   }
 
-  /** Merges a table's small files. */
-  void compact(RelationEntry relation) {
-    Table table = scope.transaction().table(relation);
-    List<String> files = table.smallFiles();
-    List<Variable> columns =
-        table.columns().stream().map(column -> new Variable(column.name(), column.type())).toList();
-    var file = new Variable("file", SqlType.TEXT);
-    List<Integer> positions =
-        IntStream.concat(IntStream.range(0, columns.size()), IntStream.of(Scan.FILE_PATH))
-            .boxed()
-            .toList();
-    var scan =
-        new Rel.Scan(
-            table.source(), Stream.concat(columns.stream(), Stream.of(file)).toList(), positions);
-    List<Term> candidates = new ArrayList<>(List.of(file));
-    files.forEach(name -> candidates.add(new Term.Literal(SqlType.TEXT, name)));
-    var small = new Rel.Filter(scan, new Term.Special(Expr.Form.IN, candidates, SqlType.BOOLEAN));
-    replace(table, files, new Query(small, List.copyOf(columns)));
-  }
-
   private Query load(Table before, Table after) {
     return queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
   }

@@ -176,7 +176,7 @@ public final class TableEditor {
     return Json.read(TableMetadataParser.toJson(table).getBytes(UTF_8), ObjectNode.class);
   }
 
-  private static DataFile dataFile(TableMetadata table, WrittenFile file) {
+  public static DataFile dataFile(TableMetadata table, WrittenFile file) {
     return (DataFile)
         ContentFileParser.fromJson(
             Json.read(file.description().getBytes(), JsonNode.class), table.specsById());

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.PartitionSpec;
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.SqlException;
@@ -87,6 +90,16 @@ public final class TableScanner implements Scanner {
   public List<Split> splits(Scan scan) {
     List<Split> splits = new ArrayList<>();
     List<FileScanTask> tasks = plan(scan);
+    PartitionSpec spec = table(scan).spec();
+    if (spec.isPartitioned() && Pruning.namesFiles(scan)) {
+      // Their rows are about to be written again, which gives a file for each partition and reader.
+      for (List<DataFile> group :
+          SmallFiles.groups(spec, Lists.transform(tasks, FileScanTask::file))) {
+        splits.add(
+            Split.chain(Lists.transform(group, data -> Split.whole(file(data), data.recordCount()))));
+      }
+      tasks = tasks.stream().filter(task -> !SmallFiles.isSmall(task.file())).toList();
+    }
     TableSchema schema = TableSchema.of(table(scan));
     SplitRanges ranges =
         new SplitRanges(
@@ -122,6 +135,15 @@ public final class TableScanner implements Scanner {
 
   @Override
   public PageSource open(Scan scan, Split split) {
+    if (split.following().isEmpty()) {
+      return openFile(scan, split);
+    }
+    Iterator<Split> files =
+        Iterators.concat(Iterators.singletonIterator(split), split.following().iterator());
+    return new ChainedPageSource(Iterators.transform(files, file -> openFile(scan, file)));
+  }
+
+  private PageSource openFile(Scan scan, Split split) {
     TableMetadata table = table(scan);
     TableSchema schema = TableSchema.of(table);
     List<FileColumn> columns = locate(table, schema, split.file());

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes a file for each partition. A partition's first rows wait as pages, so that thousands of
- * small partitions need no writer each. At the memory limit, the largest partition ends its file.
+ * small partitions need no writer each. At the memory limit, a partition ends its file: the largest, weighted by how long it has had no rows.
  */
 public final class TableSink implements PageSink {
   private static final Logger LOG = LoggerFactory.getLogger(TableSink.class);
@@ -60,6 +60,7 @@ public final class TableSink implements PageSink {
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
   private final List<WrittenFile> written = new ArrayList<>();
   private final List<Location> unclaimed = new ArrayList<>();
+  private long pages;
 
   public TableSink(Locations locations, MetadataFiles metadata, WriteTarget target) {
     Descriptor descriptor = Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
@@ -72,12 +73,13 @@ public final class TableSink implements PageSink {
 
   @Override
   public void append(Page page) {
+    pages++;
     partitioner
         .divide(page)
         .forEach((key, rows) -> open.computeIfAbsent(key, OpenFile::new).append(rows));
     for (long excess = retainedBytes() - MEMORY_LIMIT; excess > 0; ) {
       OpenFile largest =
-          Collections.max(open.values(), Comparator.comparingLong(file -> file.retainedBytes));
+          Collections.max(open.values(), Comparator.comparingLong(file -> file.retainedBytes * (1 + pages - file.lastPage)));
       excess -= largest.retainedBytes;
       largest.finish();
     }
@@ -122,12 +124,14 @@ public final class TableSink implements PageSink {
     private final List<Page> waiting = new ArrayList<>();
     private @Nullable ParquetFileWriter writer;
     private long retainedBytes;
+    private long lastPage;
 
     OpenFile(List<@Nullable Object> key) {
       this.key = key;
     }
 
     void append(Page page) {
+      lastPage = pages;
       waiting.add(page);
       retainedBytes += page.getRetainedSizeInBytes();
       if (!isWide()

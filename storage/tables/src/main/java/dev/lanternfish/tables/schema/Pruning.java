@@ -63,6 +63,11 @@ public final class Pruning {
     return filter == null ? ANY : new Pruning(scan, schema, specs).convert(filter);
   }
 
+  /** Whether the filter names the files to read, as that of a rewrite does. */
+  public static boolean namesFiles(Scan scan) {
+    return !files(scan).test("");
+  }
+
   /** Which data files the filter admits by its conditions on the hidden file column. */
   public static Predicate<String> files(Scan scan) {
     Expr filter = scan.filter();

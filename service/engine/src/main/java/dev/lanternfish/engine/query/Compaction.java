@@ -1,0 +1,48 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.WrittenFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes the rows of some of a table's files again, into as few as their partitions allow. */
+public final class Compaction {
+  private Compaction() {}
+
+  public static void merge(Scope scope, Table table, List<String> files) {
+    if (files.isEmpty()) {
+      return;
+    }
+    List<Variable> columns =
+        table.columns().stream().map(column -> new Variable(column.name(), column.type())).toList();
+    var file = new Variable("file", SqlType.TEXT);
+    List<Integer> positions =
+        IntStream.concat(IntStream.range(0, columns.size()), IntStream.of(Scan.FILE_PATH))
+            .boxed()
+            .toList();
+    var scan =
+        new Rel.Scan(
+            table.source(), Stream.concat(columns.stream(), Stream.of(file)).toList(), positions);
+    List<Term> candidates = new ArrayList<>(List.of(file));
+    files.forEach(name -> candidates.add(new Term.Literal(SqlType.TEXT, name)));
+    var small = new Rel.Filter(scan, new Term.Special(Expr.Form.IN, candidates, SqlType.BOOLEAN));
+    List<WrittenFile> written =
+        new Queries(scope).write(new Query(small, List.copyOf(columns)), table, Map.of());
+    scope.transaction().changeTables().replace(table.name(), files, written);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.lanternfish.tables.iceberg;
+
+import dev.lanternfish.tables.PageSource;
+import io.trino.spi.connector.SourcePage;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads several sources in turn, with one open at a time. */
+final class ChainedPageSource implements PageSource {
+  private final Iterator<PageSource> rest;
+  private @Nullable PageSource current;
+
+  /** Takes an iterator that opens each source as it is asked for. */
+  ChainedPageSource(Iterator<PageSource> sources) {
+    rest = sources;
+  }
+
+  @Override
+  public @Nullable SourcePage next() {
+    while (current != null || rest.hasNext()) {
+      if (current == null) {
+        current = rest.next();
+      }
+      SourcePage page = current.next();
+      if (page != null) {
+        return page;
+      }
+      close();
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    if (current != null) {
+      current.close();
+      current = null;
+    }
+  }
+}

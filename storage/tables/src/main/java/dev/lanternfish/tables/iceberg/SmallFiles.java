@@ -1,0 +1,72 @@
+package dev.lanternfish.tables.iceberg;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+
+/** Which of a table's files are worth merging. */
+public final class SmallFiles {
+  private static final long SMALL_BYTES = 32 << 20;
+  private static final int MOST_IN_A_GROUP = 200;
+
+  /** A write merges its own files if it has made so many that are this small, several a partition. */
+  private static final int SCATTERED_FILES = 256;
+
+  private static final long TINY_BYTES = 2 << 20;
+  private static final int FILES_A_PARTITION = 2;
+
+  private SmallFiles() {}
+
+  /** The small files that share a partition with another. */
+  public static List<DataFile> mergeable(PartitionSpec spec, List<DataFile> files) {
+    return byPartition(spec, files, SMALL_BYTES).stream()
+        .filter(partition -> partition.size() > 1)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Of the files of one write, those that it should merge before it commits. Usually none. */
+  public static List<DataFile> scattered(PartitionSpec spec, List<DataFile> written) {
+    List<DataFile> surplus =
+        byPartition(spec, written, TINY_BYTES).stream()
+            .filter(partition -> partition.size() > FILES_A_PARTITION)
+            .flatMap(List::stream)
+            .toList();
+    return spec.isPartitioned() && surplus.size() >= SCATTERED_FILES ? surplus : List.of();
+  }
+
+  /** Each partition's small files, in groups that would make one file that is no longer small. */
+  static List<List<DataFile>> groups(PartitionSpec spec, List<DataFile> files) {
+    List<List<DataFile>> groups = new ArrayList<>();
+    for (List<DataFile> partition : byPartition(spec, files, SMALL_BYTES)) {
+      long bytes = SMALL_BYTES;
+      for (DataFile file : partition) {
+        if (bytes >= SMALL_BYTES || groups.getLast().size() == MOST_IN_A_GROUP) {
+          groups.add(new ArrayList<>());
+          bytes = 0;
+        }
+        groups.getLast().add(file);
+        bytes += file.fileSizeInBytes();
+      }
+    }
+    return groups;
+  }
+
+  static boolean isSmall(DataFile file) {
+    return file.fileSizeInBytes() < SMALL_BYTES;
+  }
+
+  private static Collection<List<DataFile>> byPartition(
+      PartitionSpec spec, List<DataFile> files, long underBytes) {
+    return files.stream()
+        .filter(file -> file.fileSizeInBytes() < underBytes)
+        .collect(
+            Collectors.groupingBy(
+                file -> spec.partitionToPath(file.partition()), TreeMap::new, Collectors.toList()))
+        .values();
+  }
+}
