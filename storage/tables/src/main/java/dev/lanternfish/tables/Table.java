@@ -92,11 +92,22 @@ public final class Table {
 
   /** Those of a write's files that are too many for their partitions, and should be merged. */
   public List<String> scatteredFiles(List<WrittenFile> written) {
+    if (metadata.spec().isUnpartitioned()) {
+      return List.of();
+    }
     List<DataFile> described =
         written.stream().map(file -> TableEditor.dataFile(metadata, file)).toList();
     return SmallFiles.scattered(metadata.spec(), described).stream()
         .map(DataFile::location)
         .toList();
+  }
+
+  /** Whether this is the same table as an earlier one, and starts with the same columns. */
+  boolean continues(Table earlier) {
+    return id().equals(earlier.id())
+        && Collections.indexOfSubList(
+                metadata.schema().columns(), earlier.metadata.schema().columns())
+            == 0;
   }
 
   TableMetadata metadata() {

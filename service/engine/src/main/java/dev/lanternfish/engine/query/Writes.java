@@ -104,8 +104,18 @@ public final class Writes {
     List<WrittenFile> files = queries.write(query, table, inputs);
     if (!files.isEmpty()) {
       scope.transaction().changeTables().append(table.name(), files);
+      mergeScattered(table, files);
     }
     return files.stream().mapToLong(WrittenFile::rows).sum();
+  }
+
+  /** Rows that reach many writers, each for many partitions, leave too many files. */
+  private void mergeScattered(Table before, List<WrittenFile> written) {
+    List<String> scattered = before.scatteredFiles(written);
+    if (!scattered.isEmpty()) {
+      Table after = scope.transaction().changeTables().table(before.name()).orElseThrow();
+      Compaction.merge(scope, after, scattered);
+    }
   }
 
   private long hold(BoundStatement.Append bound) {
@@ -143,6 +153,7 @@ public final class Writes {
       written.addAll(queries.write(part, table, Map.of()));
     }
     scope.transaction().changeTables().replace(table.name(), files, written);
+    mergeScattered(table, written);
     return changed + inserted;
   }
 

@@ -36,7 +36,7 @@ public final class SmallFiles {
             .filter(partition -> partition.size() > FILES_A_PARTITION)
             .flatMap(List::stream)
             .toList();
-    return spec.isPartitioned() && surplus.size() >= SCATTERED_FILES ? surplus : List.of();
+    return surplus.size() >= SCATTERED_FILES ? surplus : List.of();
   }
 
   /** Each partition's small files, in groups that would make one file that is no longer small. */
