@@ -1,12 +1,12 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.SqlException;
-import java.time.Instant;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.lanternfish.cli;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.store.ObjectStore;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options by which a command finds its store. */
 final class StoreOptions {
@@ -16,7 +16,8 @@ final class StoreOptions {
   @Option(names = "--s3-endpoint", description = "The URL of an S3-compatible store.")
   @Nullable URI s3Endpoint;
 
-  @Spec(Spec.Target.MIXEE) CommandSpec command;
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
 
   NodeConfig.Store config() {
     return new NodeConfig.Store(location, s3Endpoint);
@@ -28,7 +29,8 @@ final class StoreOptions {
 
   /** Opens a second place, by default at the store's endpoint. */
   ObjectStore openOther(String other, @Nullable URI endpoint) {
-    return new NodeConfig.Store(other, endpoint == null ? s3Endpoint : endpoint).open(System.getenv());
+    return new NodeConfig.Store(other, endpoint == null ? s3Endpoint : endpoint)
+        .open(System.getenv());
   }
 
   void print(String line) {

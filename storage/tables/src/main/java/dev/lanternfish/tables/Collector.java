@@ -11,7 +11,6 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import io.micrometer.core.instrument.Metrics;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

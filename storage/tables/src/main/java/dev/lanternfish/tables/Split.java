@@ -1,8 +1,8 @@
 package dev.lanternfish.tables;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.plan.ScanSource;
 import java.util.List;
 
@@ -15,8 +15,13 @@ import java.util.List;
  * @param following small files of the same partition, which are read after it and are in its rows
  */
 public record Split(
-    ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Split> following) {
+    ScanSource.File file,
+    long start,
+    long length,
+    long rows,
+    List<DeleteFile> deletes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Split> following) {
   private static final long READER_BYTES = 2 << 20;
   private static final long MOST_BUFFERED_BYTES = 14 << 20;
 

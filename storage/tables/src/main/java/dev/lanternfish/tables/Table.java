@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.iceberg.SmallFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lanternfish.core.Json;
@@ -9,6 +8,7 @@ import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioning;
+import dev.lanternfish.tables.iceberg.SmallFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
@@ -16,8 +16,6 @@ import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;

@@ -36,7 +36,10 @@ public final class Tables {
     this.catalog = catalog;
   }
 
-  /** Refuses a copy of a store of format 1, which did not record the store's location; but its tables name it. */
+  /**
+   * Refuses a copy of a store of format 1, which did not record the store's location; but its
+   * tables name it.
+   */
   public static void requireOwnFiles(CatalogSnapshot old, ObjectStore store) {
     TableEntry.all(old).stream()
         .map(TableEntry::metadataLocation)

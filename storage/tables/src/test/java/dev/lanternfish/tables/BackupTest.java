@@ -34,7 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
-  private static final Layout LAYOUT = new Layout(List.of("answers/"), (_, _) -> {}, Migration.NONE);
+  private static final Layout LAYOUT =
+      new Layout(List.of("answers/"), (_, _) -> {}, Migration.NONE);
 
   @TempDir Path directory;
   private ObjectStore store;
@@ -100,7 +101,9 @@ class BackupTest {
         .containsExactly("[{'id': 2, 'note': None}]");
     try (Transaction transaction = restored.tables.begin()) {
       assertFails(
-          () -> transaction.tableAsOf(T, before), SqlState.INVALID_PARAMETER_VALUE, "oldest version");
+          () -> transaction.tableAsOf(T, before),
+          SqlState.INVALID_PARAMETER_VALUE,
+          "oldest version");
     }
   }
 
@@ -176,7 +179,9 @@ class BackupTest {
 
     Backup.run(store, backup, LAYOUT);
 
-    assertThat(backup.list("answers/")).extracting(ObjectStore.Listed::key).containsExactly("answers/a+++");
+    assertThat(backup.list("answers/"))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactly("answers/a+++");
   }
 
   @Test
@@ -190,7 +195,8 @@ class BackupTest {
           }
         };
 
-    assertFails(() -> Backup.run(store, backup, LAYOUT), SqlState.SERIALIZATION_FAILURE, "another backup");
+    assertFails(
+        () -> Backup.run(store, backup, LAYOUT), SqlState.SERIALIZATION_FAILURE, "another backup");
     assertThat(restore(backup, "restored").read()).isEmpty();
   }
 
@@ -205,13 +211,17 @@ class BackupTest {
       byte[] damaged = sound.clone();
       damaged[damaged.length / 2] ^= 1;
       backup.put(file.key(), damaged);
-      assertThat(Verification.of(backup, LAYOUT).problems()).singleElement().asString().contains(file.key());
+      assertThat(Verification.of(backup, LAYOUT).problems())
+          .singleElement()
+          .asString()
+          .contains(file.key());
       assertThatThrownBy(() -> restore(backup, "restored")).hasMessageContaining(file.key());
       backup.delete(file.key());
       assertThat(Verification.of(backup, LAYOUT).problems()).hasSize(1);
       backup.put(file.key(), sound);
     }
-    assertThatThrownBy(() -> Catalogs.open(at("restored"), Migration.NONE)).hasMessageContaining("no store");
+    assertThatThrownBy(() -> Catalogs.open(at("restored"), Migration.NONE))
+        .hasMessageContaining("no store");
 
     assertThat(restore(backup, "restored").read()).hasSize(3);
   }
@@ -222,7 +232,10 @@ class BackupTest {
     List<String> old = original.table().files();
     original.insert(List.of(row(4L)));
     String added =
-        original.table().files().stream().filter(file -> !old.contains(file)).findAny().orElseThrow();
+        original.table().files().stream()
+            .filter(file -> !old.contains(file))
+            .findAny()
+            .orElseThrow();
     String key = added.substring(store.uri("").length());
     byte[] content = store.get(key).orElseThrow();
     content[10] ^= 1;
@@ -245,12 +258,19 @@ class BackupTest {
     Catalogs.init(at("other"));
     at("lake").put("tables/theirs", new byte[1]);
 
-    assertThatThrownBy(() -> Backup.run(at("other"), backup, LAYOUT)).hasMessageContaining("holds files from");
-    assertThatThrownBy(() -> Backup.run(store, at("lake"), LAYOUT)).hasMessageContaining("tables/theirs");
-    assertThatThrownBy(() -> Backup.run(store, at("other"), LAYOUT)).hasMessageContaining("empty place");
-    assertThatThrownBy(() -> Backup.run(store, at("original/b"), LAYOUT)).hasMessageContaining("outside");
+    assertThatThrownBy(() -> Backup.run(at("other"), backup, LAYOUT))
+        .hasMessageContaining("holds files from");
+    assertThatThrownBy(() -> Backup.run(store, at("lake"), LAYOUT))
+        .hasMessageContaining("tables/theirs");
+    assertThatThrownBy(() -> Backup.run(store, at("other"), LAYOUT))
+        .hasMessageContaining("empty place");
+    assertThatThrownBy(() -> Backup.run(store, at("original/b"), LAYOUT))
+        .hasMessageContaining("outside");
     assertThatThrownBy(() -> restore(backup, "original")).hasMessageContaining("already a store");
     assertThatThrownBy(() -> restore(backup, "lake")).hasMessageContaining("tables/theirs");
-    assertThat(Verification.of(at("nothing"), LAYOUT).problems()).singleElement().asString().contains("no store");
+    assertThat(Verification.of(at("nothing"), LAYOUT).problems())
+        .singleElement()
+        .asString()
+        .contains("no store");
   }
 }

@@ -1,9 +1,5 @@
 package dev.lanternfish.sql.bind;
 
-import dev.lanternfish.sql.CatalogView;
-import dev.lanternfish.sql.syntax.Expression;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -13,11 +9,15 @@ import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +73,8 @@ final class TableBinder {
     if (typing.isDescribing()) {
       return relation;
     }
-    throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "FOR SYSTEM_TIME AS OF must not be null");
+    throw new SqlException(
+        SqlState.NULL_VALUE_NOT_ALLOWED, "FOR SYSTEM_TIME AS OF must not be null");
   }
 
   /** Each row is drawn on its own, whichever method is named. */

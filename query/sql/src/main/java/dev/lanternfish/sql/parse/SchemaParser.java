@@ -144,7 +144,7 @@ final class SchemaParser {
       throw SqlException.unsupported("compacting all tables at once");
     }
     return new SchemaStatement.Compact(
- tokens.qualifiedName(), tokens.accept("retain") ? tokens.string() : null);
+        tokens.qualifiedName(), tokens.accept("retain") ? tokens.string() : null);
   }
 
   private Statement comment() {

@@ -39,7 +39,10 @@ public sealed interface SchemaStatement extends Statement {
 
   record Truncate(List<QualifiedName> names) implements SchemaStatement {}
 
-  /** {@code OPTIMIZE [TABLE] t} or {@code VACUUM [FULL] t [RETAIN 'period']}: merges small files, and deletes the versions that were replaced before the period. */
+  /**
+   * {@code OPTIMIZE [TABLE] t} or {@code VACUUM [FULL] t [RETAIN 'period']}: merges small files,
+   * and deletes the versions that were replaced before the period.
+   */
   record Compact(QualifiedName name, @Nullable String retain) implements SchemaStatement {}
 
   /** {@code COMMENT ON TABLE | VIEW | COLUMN}. A null text removes the comment. */

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.catalog;
 
-import dev.lanternfish.tables.Retention;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Migration;
+import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.Tables;
 import java.util.List;
 

@@ -1,23 +1,23 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.engine.query.Compaction;
-import dev.lanternfish.tables.Table;
-import dev.lanternfish.engine.settings.Quantities;
-import dev.lanternfish.engine.catalog.RelationEntry;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.tables.Tables;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.Compaction;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.Tables;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 
 /** Runs the statements that define schemas, and passes on those about tables and views. */
 public final class SchemaCommands {
@@ -41,10 +41,7 @@ public final class SchemaCommands {
       case SchemaStatement.Truncate truncate ->
           done("TRUNCATE TABLE", () -> relations.truncate(truncate));
       case SchemaStatement.Comment comment -> done("COMMENT", () -> relations.comment(comment));
-      case SchemaStatement.Compact compact ->
-          done(
-              "VACUUM",
-              () -> vacuum(compact));
+      case SchemaStatement.Compact compact -> done("VACUUM", () -> vacuum(compact));
       case SchemaStatement.CreateSchema create -> done("CREATE SCHEMA", () -> createSchema(create));
       case SchemaStatement.DropSchemas drop -> done("DROP SCHEMA", () -> dropSchemas(drop));
     };

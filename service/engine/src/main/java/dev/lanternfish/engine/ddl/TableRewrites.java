@@ -9,7 +9,6 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
-import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -17,11 +16,8 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.WrittenFile;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The parts of table maintenance that read a table's rows. */
 final class TableRewrites {

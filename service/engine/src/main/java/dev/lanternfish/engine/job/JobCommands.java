@@ -22,7 +22,6 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.tables.Tables;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,13 +1,8 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.plan.Scan;
-import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -28,6 +27,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -109,10 +109,14 @@ public final class StatementCatalog implements CatalogView {
         table.source());
   }
 
-  /** A relation's columns. A table that cannot be read has none or, if external, those it was defined with. */
+  /**
+   * A relation's columns. A table that cannot be read has none or, if external, those it was
+   * defined with.
+   */
   public static List<ColumnDefinition> columns(Scope scope, RelationEntry entry) {
     return switch (entry.body()) {
-      case RelationEntry.Stored _ -> scope.transaction().describe(entry, table -> stored(table).columns()).orElse(List.of());
+      case RelationEntry.Stored _ ->
+          scope.transaction().describe(entry, table -> stored(table).columns()).orElse(List.of());
       case RelationEntry.External external ->
           definitions(
               scope

@@ -61,6 +61,7 @@ public final class Sessions {
             SessionInfo.LIST,
             _ -> open.values().stream().map(EngineSession::info).toArray(SessionInfo[]::new));
     services.coordinators().answer(BackendSignal.METHOD, this::signalLocal);
+    OpenTransactions.share(services.tables(), services.coordinators());
   }
 
   public Session open(String user, Map<String, String> startup, Client client) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

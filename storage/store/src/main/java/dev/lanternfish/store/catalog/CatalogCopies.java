@@ -4,14 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogLog.Checkpoint;
 import java.util.Collection;
-import java.util.UUID;
 import java.util.Optional;
-import java.util.stream.LongStream;
-import dev.lanternfish.store.Sealed;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /** The catalog's part in backing up, restoring and verifying a store. */
 public final class CatalogCopies {

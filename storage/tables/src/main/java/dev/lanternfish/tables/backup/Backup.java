@@ -63,7 +63,8 @@ public final class Backup {
     for (int listing = 1; !addAll(source.otherFiles()); listing++) {
       if (listing == MAX_LISTINGS) {
         throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE, "stored answers are replaced faster than they are copied");
+            SqlState.SERIALIZATION_FAILURE,
+            "stored answers are replaced faster than they are copied");
       }
     }
 
@@ -82,7 +83,8 @@ public final class Backup {
   /** False if some file had been replaced. */
   private boolean addAll(List<Source.File> files) {
     List<Optional<Inventory.File>> added =
-        Parallel.map(files.stream().filter(file -> !held.containsKey(file.key())).toList(), this::add);
+        Parallel.map(
+            files.stream().filter(file -> !held.containsKey(file.key())).toList(), this::add);
     added.stream().flatMap(Optional::stream).forEach(file -> held.put(file.key(), file));
     return added.stream().allMatch(Optional::isPresent);
   }

@@ -17,7 +17,6 @@ import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
-import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;

@@ -13,7 +13,9 @@ public final class SmallFiles {
   private static final long SMALL_BYTES = 32 << 20;
   private static final int MOST_IN_A_GROUP = 200;
 
-  /** A write merges its own files if it has made so many that are this small, several a partition. */
+  /**
+   * A write merges its own files if it has made so many that are this small, several a partition.
+   */
   private static final int SCATTERED_FILES = 256;
 
   private static final long TINY_BYTES = 2 << 20;

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.DataFiles;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,10 +18,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionField;
@@ -152,7 +152,8 @@ public final class TableEditor {
   public String relocate(TableFiles source, ObjectStore store) {
     TableMetadata old = source.table();
     ObjectNode json = toJson(old);
-    json.remove(List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
+    json.remove(
+        List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
     json.put("location", store.uri(FileNames.key(old.location())));
     return snapshot(
         TableMetadataParser.fromJson(json),

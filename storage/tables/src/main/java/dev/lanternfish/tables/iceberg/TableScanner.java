@@ -1,8 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.PartitionSpec;
 import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.SqlException;
@@ -24,6 +22,7 @@ import io.trino.parquet.metadata.BlockMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +34,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -96,7 +96,8 @@ public final class TableScanner implements Scanner {
       for (List<DataFile> group :
           SmallFiles.groups(spec, Lists.transform(tasks, FileScanTask::file))) {
         splits.add(
-            Split.chain(Lists.transform(group, data -> Split.whole(file(data), data.recordCount()))));
+            Split.chain(
+                Lists.transform(group, data -> Split.whole(file(data), data.recordCount()))));
       }
       tasks = tasks.stream().filter(task -> !SmallFiles.isSmall(task.file())).toList();
     }

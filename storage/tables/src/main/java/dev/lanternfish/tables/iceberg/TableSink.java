@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes a file for each partition. A partition's first rows wait as pages, so that thousands of
- * small partitions need no writer each. At the memory limit, a partition ends its file: the largest, weighted by how long it has had no rows.
+ * small partitions need no writer each. At the memory limit, a partition ends its file: the
+ * largest, weighted by how long it has had no rows.
  */
 public final class TableSink implements PageSink {
   private static final Logger LOG = LoggerFactory.getLogger(TableSink.class);
@@ -79,7 +80,9 @@ public final class TableSink implements PageSink {
         .forEach((key, rows) -> open.computeIfAbsent(key, OpenFile::new).append(rows));
     for (long excess = retainedBytes() - MEMORY_LIMIT; excess > 0; ) {
       OpenFile largest =
-          Collections.max(open.values(), Comparator.comparingLong(file -> file.retainedBytes * (1 + pages - file.lastPage)));
+          Collections.max(
+              open.values(),
+              Comparator.comparingLong(file -> file.retainedBytes * (1 + pages - file.lastPage)));
       excess -= largest.retainedBytes;
       largest.finish();
     }

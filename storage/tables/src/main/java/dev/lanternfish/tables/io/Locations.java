@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.io;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.DirectoryStore;
@@ -11,8 +9,10 @@ import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the store that holds a path or URI. */
 public final class Locations implements AutoCloseable {

@@ -107,11 +107,13 @@ public final class Pruning {
       case AND -> combine(Lists.transform(arguments, this::convert), Expressions::and);
       case OR -> combine(Lists.transform(arguments, this::convert), Expressions::or);
       case IN ->
-          combine(
-              Lists.transform(
-                  arguments.subList(1, arguments.size()),
-                  candidate -> compare(arguments.getFirst(), Operation.EQ, candidate)),
-              Expressions::or);
+          name(uncast(arguments.getFirst())).isEmpty()
+              ? ANY
+              : combine(
+                  Lists.transform(
+                      arguments.subList(1, arguments.size()),
+                      candidate -> compare(arguments.getFirst(), Operation.EQ, candidate)),
+                  Expressions::or);
       case IS_NULL -> name(arguments.getFirst()).<Expression>map(Expressions::isNull).orElse(ANY);
       case NOT ->
           is(arguments.getFirst(), Form.IS_NULL)
@@ -134,9 +136,7 @@ public final class Pruning {
   }
 
   private Expression compare(Expr left, Operation operation, Expr right) {
-    boolean cast = is(left, Form.CAST) && left.type().precision() == SqlType.UNBOUNDED;
-    Expr column = cast ? left.arguments().getFirst() : left;
-    Optional<String> name = name(column);
+    Optional<String> name = name(uncast(left));
     if (name.isEmpty() || !(right instanceof Expr.Constant constant)) {
       return ANY;
     }
@@ -164,6 +164,12 @@ public final class Pruning {
         operation,
         name.get(),
         INTEGERS.contains(stored.kind()) ? value : IcebergTypes.value(stored, value));
+  }
+
+  private static Expr uncast(Expr value) {
+    return is(value, Form.CAST) && value.type().precision() == SqlType.UNBOUNDED
+        ? value.arguments().getFirst()
+        : value;
   }
 
   /** Compares across date, timestamp and timestamptz, with room for any time zone and any hour. */

@@ -3,6 +3,7 @@ package dev.lanternfish.acceptance.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.store.DirectoryStore;
@@ -10,7 +11,6 @@ import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import com.google.common.io.MoreFiles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +57,8 @@ class DamageTest {
     Map<String, String> fileOfTable = new TreeMap<>();
     List<List<String>> answers;
     try (Sql sql = cluster.connect()) {
+      // The audit trail would add files of its own.
+      sql.run("ALTER SYSTEM SET audit_retention = 0");
       answers = sql.rows(ASK);
       sql.run("CREATE TABLE sound AS SELECT 42 AS n");
       for (String kind : TABLE_FILES) {
@@ -77,7 +79,8 @@ class DamageTest {
       }
       sql.run("SET max_model_calls = 0");
       sql.run("SUBMIT JOB stuck AS CREATE TABLE stuck AS SELECT ai_summarize('' || n) FROM sound");
-      assertThatThrownBy(() -> sql.run("WAIT FOR JOB stuck")).hasMessageContaining("max_model_calls");
+      assertThatThrownBy(() -> sql.run("WAIT FOR JOB stuck"))
+          .hasMessageContaining("max_model_calls");
       for (int n = 0; keys("catalog/checkpoints/").size() < 2; n++) {
         sql.run("COMMENT ON TABLE sound IS 'revision " + n + "'");
       }
@@ -113,7 +116,8 @@ class DamageTest {
       assertThatThrownBy(() -> sql.run("RESUME JOB stuck; WAIT FOR JOB stuck"))
           .hasMessageContaining(bookmark);
       assertThat(sql.rows(ASK)).isEqualTo(answers);
-      assertThat(sql.rows("SELECT table_name FROM information_schema.columns WHERE column_name = 'n'"))
+      assertThat(
+              sql.rows("SELECT table_name FROM information_schema.columns WHERE column_name = 'n'"))
           .contains(List.of("sound"));
       sql.run("SELECT * FROM pg_class; SELECT * FROM pg_attribute; SELECT * FROM system.relations");
       sql.run("VACUUM sound RETAIN '0 hours'");

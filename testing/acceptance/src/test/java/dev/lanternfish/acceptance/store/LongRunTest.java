@@ -34,6 +34,10 @@ class LongRunTest {
     clock = new JumpingClock(directory);
     cluster = TestCluster.start(1, 2, shape -> shape, clock.environment()).withModels(500);
     store = new DirectoryStore(cluster.dir().resolve("store"));
+    try (Sql sql = cluster.connect()) {
+      // The audit trail would add files of its own.
+      sql.run("ALTER SYSTEM SET audit_retention = 0");
+    }
   }
 
   @BeforeEach
@@ -148,7 +152,8 @@ class LongRunTest {
 
   @Test
   void aClockSteppedBackFailsNoWrite() throws Exception {
-    sql.run("CREATE TABLE steps AS SELECT 1 AS n; COMMIT; BEGIN; INSERT INTO steps SELECT generate_series(2, 2)");
+    sql.run(
+        "CREATE TABLE steps AS SELECT 1 AS n; COMMIT; BEGIN; INSERT INTO steps SELECT generate_series(2, 2)");
     other.run("INSERT INTO steps VALUES (4)");
 
     clock.jump(Duration.ofMinutes(-10), sql);

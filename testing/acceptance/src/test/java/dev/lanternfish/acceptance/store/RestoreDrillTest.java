@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,7 +76,9 @@ class RestoreDrillTest {
         // A file that is begun after another has appeared holds all that was answered before both.
         for (int file = 0; file < 2; file++) {
           List<ObjectStore.Listed> stored = original.list("answers/");
-          await().atMost(Duration.ofMinutes(1)).until(() -> !stored.containsAll(original.list("answers/")));
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(() -> !stored.containsAll(original.list("answers/")));
         }
         writes = acknowledged.get();
 
@@ -95,7 +96,8 @@ class RestoreDrillTest {
 
       long before = answered(production);
       try (TestCluster recovery = OldStore.clusterOn(minio, RESTORED);
-          Sql sql = new Sql(DriverManager.getConnection(recovery.nodes().jdbcUrl(0), "boss", "p"))) {
+          Sql sql =
+              new Sql(DriverManager.getConnection(recovery.nodes().jdbcUrl(0), "boss", "p"))) {
         assertThat(sql.number("SELECT count(*) FROM orders WHERE id <= " + writes))
             .isPositive()
             .isEqualTo(writes);

@@ -1,5 +1,6 @@
-package dev.lanternfish.engine;
+package dev.lanternfish.engine.session;
 
+import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.tables.Tables;
 
