@@ -23,13 +23,15 @@ final class Asker {
   private static final double UNPRICED_TOKEN_COST = 1e-9;
 
   private final ModelCaller caller;
+  private final Backlogs backlogs;
   private final Route route;
   private final Inbox inbox;
   private final Spool spool;
 
-  Asker(ModelCaller caller, Route route, Inbox inbox, Spool spool) {
+  Asker(ModelCaller caller, Backlogs backlogs, Route route, Inbox inbox, Spool spool) {
     this.spool = spool;
     this.caller = caller;
+    this.backlogs = backlogs;
     this.route = route;
     this.inbox = inbox;
   }
@@ -67,9 +69,10 @@ final class Asker {
         List<Object> values = arguments.get(i).get(position);
         if (values != null && !guessed[i]) {
           long textBytes = AnswerRoom.sizeOf(values.getFirst());
-          bytes += textBytes;
+          // The caller counts a text for as long as it holds it, but a group's texts stay here.
+          bytes += values.getFirst() instanceof List ? textBytes : 0;
           tokens[i] += textBytes / BYTES_PER_TOKEN;
-          send(row, i, questions.get(i), values);
+          send(row, i, questions.get(i), values, textBytes);
         }
       }
       growth += bytes - row.bytes;
@@ -81,11 +84,18 @@ final class Asker {
     return growth;
   }
 
-  private void send(WaitingRow row, int index, Question question, List<Object> arguments) {
-    CompletableFuture<Answer> call =
-        caller.ask(question.site(), arguments, Hashing.mix(row.key) + question.site().id());
-    row.calls.add(call);
-    call.whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
+  private void send(
+      WaitingRow row, int index, Question question, List<Object> arguments, long textBytes) {
+    backlogs.add(
+        new Backlog.Call(
+            question.site(),
+            arguments,
+            Hashing.mix(row.key) + question.site().id(),
+            textBytes,
+            call -> {
+              row.calls.add(call);
+              call.whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
+            }));
   }
 
   void hedge(WaitingRow row) {

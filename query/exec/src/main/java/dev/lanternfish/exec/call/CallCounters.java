@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class CallCounters {
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
   private final AtomicLong answers = new AtomicLong();
+  private final AtomicLong waitingOperators = new AtomicLong();
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
 
@@ -24,6 +25,15 @@ public final class CallCounters {
 
   void answered(int count) {
     answers.addAndGet(count);
+  }
+
+  /** Whether more tasks would only lengthen the queue for permits. */
+  public boolean waitsForQuota() {
+    return waitingOperators.get() > 0;
+  }
+
+  void waitsForQuota(boolean begins) {
+    waitingOperators.addAndGet(begins ? 1 : -1);
   }
 
   /** The share of the rows received that no longer wait. */

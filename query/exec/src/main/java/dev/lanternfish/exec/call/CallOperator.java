@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes rows through a {@link ModelCall}'s steps.
  *
- * <p>A row starts only if the window, the memory budget and the rows still wanted all allow it, and
+ * <p>A row starts only if its gateways' {@link Backlogs}, the memory budget and the rows still wanted all allow it, and
  * only while the next operator wants output. So a stalled gateway or reader stops the asking, and
  * through the buffer before this operator, the scan.
  */
@@ -56,7 +56,6 @@ final class CallOperator implements Operator {
   private final ModelCall node;
   private final ModelSettings settings;
   private final ModelCaller caller;
-  private final List<CallSite> sites;
   private final CallCounters counters;
   private final Demand demand;
   private final Reservation memory;
@@ -65,7 +64,7 @@ final class CallOperator implements Operator {
   private final CompletableFuture<Void> ready;
   private final Inbox inbox = new Inbox();
   private final Asker asker;
-  private final AskWindow window;
+  private final Backlogs backlogs;
   private final Spool spool;
   private final long trialRows;
   private final Exit exit;
@@ -83,7 +82,7 @@ final class CallOperator implements Operator {
   private long outputRows;
   private long waitingBytes;
   private long bytesPerRow;
-  private long paidAnswers;
+  private boolean waitsForQuota;
   private boolean working;
   private CompletableFuture<?> blocked = NOT_BLOCKED;
   private CompletableFuture<?> nextRaise = NOT_BLOCKED;
@@ -104,16 +103,13 @@ final class CallOperator implements Operator {
     route = new Route(node, context.statement(), environment.proxies());
     ready = route.ready();
     ready.whenComplete((_, _) -> inbox.wake());
-    window =
-        new AskWindow(
-            AskWindow.rowsPerSecond(node.asks()), environment.tasks(), settings.subBatch());
     trialRows =
         route.order().hasChoice() ? (long) TRIAL_SUB_BATCHES * settings.subBatch() : Limit.ALL;
     exit = node.keepOrder() ? new Exit.InOrder(node) : new Exit.AsAnswered(node);
-    sites = node.asks().stream().map(Ask::site).distinct().toList();
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());
-    asker = new Asker(caller, route, inbox, spool);
+    backlogs = new Backlogs(node, caller, environment.tasks(), settings.subBatch());
+    asker = new Asker(caller, backlogs, route, inbox, spool);
   }
 
   @Override
@@ -142,18 +138,31 @@ final class CallOperator implements Operator {
       nextRaise.thenRun(inbox::wake);
     }
     blocked = inbox.ready();
+    long now = System.nanoTime();
+    backlogs.update(now);
+    noteWaitForQuota(backlogs.waitForQuota());
     if (wantedRows() == Limit.ALL) {
       limitWindow = null;
-    } else if (limitWindow != null && waitingRows > 0) {
-      limitWindow.stragglers(System.nanoTime()).forEach(asker::hedge);
-      inbox.wakeSoon();
+    } else if (limitWindow != null) {
+      limitWindow.stragglers(now).forEach(asker::hedge);
     }
     long allowed = wantedRows() - outputRows;
     Page page = allowed > 0 ? exit.take(allowed) : null;
     outputRows += page == null ? 0 : page.getPositionCount();
     working = page == null && (judgeAnswered() | startRows());
     memory.forceResize(heldBytes());
+    boolean mayAsk = input != null || backlogs.haveParked() || limitWindow != null;
+    if (waitingRows > 0 && (mayAsk || waitsForQuota)) {
+      inbox.wakeSoon();
+    }
     return page;
+  }
+
+  private void noteWaitForQuota(boolean waits) {
+    if (waits != waitsForQuota) {
+      waitsForQuota = waits;
+      counters.waitsForQuota(waits);
+    }
   }
 
   @Override
@@ -168,8 +177,12 @@ final class CallOperator implements Operator {
     return Math.min(node.limit(), demand.rows());
   }
 
+  private long startedBytes() {
+    return waitingBytes + caller.heldBytes() + backlogs.parkedBytes() + exit.bytes();
+  }
+
   private long heldBytes() {
-    return waitingBytes + exit.bytes() + (input == null ? 0 : input.getRetainedSizeInBytes());
+    return startedBytes() + (input == null ? 0 : input.getRetainedSizeInBytes());
   }
 
   private boolean startRows() {
@@ -191,9 +204,9 @@ final class CallOperator implements Operator {
     }
     startedRows += count;
     waitingRows += count;
-    long before = waitingBytes;
+    long before = startedBytes();
     moveOn(NO_STEPS, route.widen(taken), rows);
-    bytesPerRow = (waitingBytes - before) / count;
+    bytesPerRow = (startedBytes() - before) / count;
     inputPosition += count;
     if (inputPosition == page.getPositionCount()) {
       input = null;
@@ -206,8 +219,8 @@ final class CallOperator implements Operator {
     long credits =
         limitWindow == null ? Limit.ALL : limitWindow.room(wantedRows(), System.nanoTime());
     long wish = Math.min(credits, page.getPositionCount() - inputPosition);
-    long room =
-        Math.min(window.rows(), Math.max(trialRows, 2 * (startedRows - waitingRows))) - waitingRows;
+    long untried = Math.max(trialRows, 2 * (startedRows - waitingRows)) - waitingRows;
+    long room = Math.min(backlogs.room(), untried);
     long rowBytes =
         Math.max(
             bytesPerRow, page.getSizeInBytes() / page.getPositionCount() + route.answerBytes());
@@ -219,7 +232,7 @@ final class CallOperator implements Operator {
     for (; count > 0; count /= 2) {
       long needed = held + count * rowBytes;
       // An operator that holds no row always takes one, or a large text would never be asked about.
-      boolean withinMinimum = waitingBytes + exit.bytes() + count * rowBytes <= MINIMUM_BYTES;
+      boolean withinMinimum = startedBytes() + count * rowBytes <= MINIMUM_BYTES;
       if (withinMinimum
           || (count == 1 && waitingRows == 0 && exit.isEmpty())
           || (needed <= maxBytes
@@ -236,22 +249,16 @@ final class CallOperator implements Operator {
     if (answered.isEmpty()) {
       return false;
     }
-    long waitedRows = waitingRows;
-    int answers = 0;
     Map<Route.Stop, List<WaitingRow>> byStop = new IdentityHashMap<>();
     for (WaitingRow row : answered) {
-      answers += applyErrorPolicy(row) ? 1 : 0;
+      applyErrorPolicy(row);
       byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
     }
     byStop.forEach(this::judge);
-    long paid = sites.stream().mapToLong(caller::paidAnswers).sum() - paidAnswers;
-    paidAnswers += paid;
-    window.answered(answers, paid, waitedRows, caller.queueMillis());
     return true;
   }
 
-  /** Returns whether the row made any call. */
-  private boolean applyErrorPolicy(WaitingRow row) {
+  private void applyErrorPolicy(WaitingRow row) {
     int answers = 0;
     for (int i = 0; i < row.answers.length; i++) {
       answers += row.answers[i] == null ? 0 : 1;
@@ -274,7 +281,6 @@ final class CallOperator implements Operator {
       }
     }
     counters.answered(answers);
-    return answers > 0;
   }
 
   private void judge(Route.Stop stop, List<WaitingRow> answered) {
@@ -348,6 +354,7 @@ final class CallOperator implements Operator {
 
   @Override
   public void close() {
+    noteWaitForQuota(false);
     caller.close();
     spool.close();
   }

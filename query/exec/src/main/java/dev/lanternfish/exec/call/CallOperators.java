@@ -50,11 +50,6 @@ public final class CallOperators implements OperatorPlanner {
     return Optional.of(pipeline);
   }
 
-  /** The most rows a second that the asks' quotas could allow. */
-  public static double rowsPerSecond(List<Ask> asks) {
-    return AskWindow.rowsPerSecond(asks);
-  }
-
   private static boolean isLimited(PlanNode node) {
     return node instanceof Project project
         ? isLimited(project.input())

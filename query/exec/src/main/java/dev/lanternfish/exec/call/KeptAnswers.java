@@ -106,8 +106,13 @@ public final class KeptAnswers {
     }
 
     @Override
-    public long queueMillis() {
-      return caller.queueMillis();
+    public long unsent(CallSite site) {
+      return caller.unsent(site);
+    }
+
+    @Override
+    public long heldBytes() {
+      return caller.heldBytes();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.type.SqlType;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lanternfish.core.type.SqlType.BIGINT;
 import static dev.lanternfish.core.type.SqlType.BOOLEAN;
@@ -53,11 +54,22 @@ class CallOperatorTest {
   private static final int PAGE_ROWS = 10;
   private static final Expr ID = new ColumnRef(0, BIGINT);
   private static final Expr BODY = new ColumnRef(1, TEXT);
-  static final Model MODEL =
+  static final Model MODEL = modelAt("g");
+
+  private final AtomicLong scanned = new AtomicLong();
+  private final CallCounters counters = new CallCounters();
+  private final FakeCaller caller = new FakeCaller(CallOperatorTest::answer);
+  private ModelSettings settings = ModelSettings.DEFAULT;
+  private LongFunction<String> body = Long::toString;
+  private Demand demand = Demand.all();
+  private TestTask task;
+
+  private static Model modelAt(String gateway) {
+    return
       new Model(
           "m",
           new Gateway(
-              "g",
+              gateway,
               URI.create("http://unused"),
               new Quota(1000, 0, 0, 0),
               null,
@@ -72,14 +84,7 @@ class CallOperatorTest {
           1,
           Duration.ZERO,
           0);
-
-  private final AtomicLong scanned = new AtomicLong();
-  private final CallCounters counters = new CallCounters();
-  private final FakeCaller caller = new FakeCaller(CallOperatorTest::answer);
-  private ModelSettings settings = ModelSettings.DEFAULT;
-  private LongFunction<String> body = Long::toString;
-  private Demand demand = Demand.all();
-  private TestTask task;
+  }
 
   /** A predicate at site n accepts the multiples of n. */
   private static Answer answer(CallSite site, String text) {
@@ -328,6 +333,38 @@ class CallOperatorTest {
     caller.release();
     assertThat(task.readAll())
         .containsExactlyInAnyOrderElementsOf(summaries(LongStream.range(0, 1000)));
+  }
+
+  @Test
+  void longColumnsWaitOnDiskSoThatEveryRowIsAskedAbout() throws Exception {
+    body = id -> id + " ".repeat(100_000);
+    caller.hold(_ -> true);
+    Expr head = Functions.call("left", List.of(BODY, new Expr.Constant(SqlType.INTEGER, 8L)));
+    start(1000, List.of(summarize(0, null, head)), List.of(0, 1, 2), false, Limit.ALL);
+    await().atMost(Duration.ofSeconds(60)).until(() -> caller.calls() == 1000);
+    assertThat(task.memory.usedBytes()).isLessThan(TestTask.POOL_BYTES / 3);
+    caller.release();
+    assertThat(task.readAll())
+        .hasSize(1000)
+        .allMatch(row -> row.equals(List.of(row.get(0), body.apply((Long) row.get(0)), "A" + row.get(0))));
+  }
+
+  @Test
+  void aStalledGatewayDoesNotHoldUpTheRowsOfAnother() throws Exception {
+    Expr first = Functions.call("<", List.of(ID, new Expr.Constant(BIGINT, 2000L)));
+    Expr rest = Functions.call(">=", List.of(ID, new Expr.Constant(BIGINT, 2000L)));
+    CallSite slow = new CallSite(1, ModelFunction.SUMMARIZE, modelAt("slow"));
+    List<Ask> arms =
+        List.of(new Ask(slow, first, List.of(BODY)), summarize(0, rest, BODY).asks().getFirst());
+    caller.stalledSite = 1;
+    caller.hold(text -> Long.parseLong(text) < 2000);
+    start(3000, List.of(new Step(arms, null)), List.of(0), false, Limit.ALL);
+
+    assertThat(task.read(1000)).allMatch(row -> (Long) row.getFirst() >= 2000);
+    assertThat(caller.texts(1)).hasSizeLessThanOrEqualTo(500);
+    caller.stalledSite = -1;
+    caller.release();
+    assertThat(task.readAll()).hasSize(2000);
   }
 
   @Test

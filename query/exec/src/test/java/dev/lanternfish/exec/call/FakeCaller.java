@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -31,6 +32,10 @@ final class FakeCaller implements ModelCaller {
   /** A site whose answers are all free. */
   volatile int storedSite = -1;
 
+  /** A site whose gateway gives no permits. */
+  volatile int stalledSite = -1;
+
+  private final AtomicLong heldBytes = new AtomicLong();
   private Predicate<String> holds = _ -> false;
 
   FakeCaller(BiFunction<CallSite, String, Answer> answers) {
@@ -61,6 +66,8 @@ final class FakeCaller implements ModelCaller {
     asked.add(new Asked(site.id(), text.substring(0, Math.min(text.length(), 20))));
     callsBySite.add(site.id());
     CompletableFuture<Answer> answer = new CompletableFuture<>();
+    heldBytes.addAndGet(text.length());
+    answer.whenComplete((_, _) -> heldBytes.addAndGet(-text.length()));
     Runnable reply =
         () ->
             answer.completeAsync(
@@ -81,8 +88,16 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
-  public long queueMillis() {
-    return 0;
+  public void hedge(CompletableFuture<Answer> asked) {}
+
+  @Override
+  public long unsent(CallSite site) {
+    return site.id() == stalledSite ? callsBySite.count(site.id()) : 0;
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes.get();
   }
 
   @Override

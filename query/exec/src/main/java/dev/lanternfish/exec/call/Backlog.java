@@ -1,0 +1,132 @@
+package dev.lanternfish.exec.call;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelCaller;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * One operator's asks at one gateway that have no request yet. It keeps as many at their owners as
+ * left in about the last second, and parks the rest. So idle permits pull rows at once, however
+ * long an answer takes, and a client that stops reading leaves about a second of calls behind.
+ */
+final class Backlog {
+  private static final double MEMORY_NANOS = 1e9;
+
+  /** A new operator starts as if it had had this much of its even share of the quota. */
+  private static final double FIRST_SHARE = 0.5;
+
+  /** Stored and shared answers need no permit, so they get only what covers a look-up. */
+  private static final double LOOK_UP_SECONDS = 0.1;
+
+  private static final double FEW_LOOK_UPS = 2048;
+  private static final double MOST_LOOK_UPS = 8192;
+
+  /** With more than this of a second's requests unsent, it is the quota that holds them back. */
+  private static final double LONG_QUEUE_SECONDS = 0.4;
+
+  /**
+   * @param bytes what its arguments hold while it is parked
+   * @param sent is given the ask once it has been made
+   */
+  record Call(
+      CallSite site,
+      List<Object> arguments,
+      long sample,
+      long bytes,
+      Consumer<CompletableFuture<Answer>> sent) {}
+
+  private final ModelCaller caller;
+  private final List<CallSite> sites;
+  private final int fewest;
+  private final ArrayDeque<Call> parked = new ArrayDeque<>();
+  private final LongAdder answered = new LongAdder();
+  private long parkedBytes;
+  private long asked;
+  private long unsent;
+
+  // Asks that left with a request and without one: in all, and lately.
+  private long paid;
+  private long free;
+  private double recentlyPaid;
+  private double recentlyFree;
+  private long updatedAt;
+
+  /**
+   * @param rowsPerSecond this operator's even share of the quota
+   */
+  Backlog(ModelCaller caller, List<CallSite> sites, double rowsPerSecond, int fewest) {
+    this.caller = caller;
+    this.sites = sites;
+    this.fewest = fewest;
+    recentlyPaid = FIRST_SHARE * rowsPerSecond;
+  }
+
+  /** Takes in what the owners have reported, and makes the parked asks that now have room. */
+  void update(long now) {
+    unsent = 0;
+    long nowFree = answered.sum();
+    for (CallSite site : sites) {
+      unsent += caller.unsent(site);
+      nowFree -= caller.paidAnswers(site);
+    }
+    long nowPaid = asked - unsent - nowFree;
+    double kept = asked == 0 ? 1 : Math.exp((updatedAt - now) / MEMORY_NANOS);
+    recentlyPaid = Math.max(0, kept * recentlyPaid + (nowPaid - paid));
+    recentlyFree = Math.max(0, kept * recentlyFree + (nowFree - free));
+    paid = nowPaid;
+    free = nowFree;
+    updatedAt = now;
+    while (!parked.isEmpty() && unsent < target()) {
+      parkedBytes -= parked.element().bytes;
+      ask(parked.remove());
+    }
+  }
+
+  void add(Call call) {
+    if (parked.isEmpty() && unsent < target()) {
+      ask(call);
+    } else {
+      parked.add(call);
+      parkedBytes += call.bytes;
+    }
+  }
+
+  private void ask(Call call) {
+    asked++;
+    unsent++;
+    CompletableFuture<Answer> answer = caller.ask(call.site, call.arguments, call.sample);
+    answer.thenRun(answered::increment);
+    call.sent.accept(answer);
+  }
+
+  /** How many more asks would be made at once. */
+  long room() {
+    return parked.isEmpty() ? Math.max(0, target() - unsent) : 0;
+  }
+
+  boolean hasParked() {
+    return !parked.isEmpty();
+  }
+
+  long parkedBytes() {
+    return parkedBytes;
+  }
+
+  boolean waitsForQuota() {
+    return unsent > LONG_QUEUE_SECONDS * recentlyPaid + lookUps();
+  }
+
+  private long target() {
+    return Math.max(fewest, (long) (recentlyPaid + lookUps()));
+  }
+
+  private double lookUps() {
+    return Math.clamp(
+        LOOK_UP_SECONDS * recentlyFree, Math.min(recentlyFree, FEW_LOOK_UPS), MOST_LOOK_UPS);
+  }
+}
