@@ -1,5 +1,6 @@
 package dev.lanternfish.bench;
 
+import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       JobBench.class,
+      ProxyBench.class,
       NightBench.class,
       StorageBench.class,
       AnalystsBench.class,
