@@ -1,6 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.exec.call.CallOperators;
+import dev.lanternfish.exec.call.QuotaRate;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
@@ -33,7 +33,7 @@ final class Breadth {
             .descendants()
             .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
             .toList();
-    rowsPerSecond = CallOperators.rowsPerSecond(asks);
+    rowsPerSecond = QuotaRate.rowsPerSecond(asks);
     tasks =
         asks.isEmpty()
             ? Short.MAX_VALUE

@@ -17,25 +17,23 @@ public interface ModelCaller extends AutoCloseable {
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
   /** Races an ask that holds up a result, if hedging and the LIMIT's allowance permit. */
-  default void hedge(CompletableFuture<Answer> asked) {}
+  void hedge(CompletableFuture<Answer> asked);
 
   /** How many of a site's open asks have no request behind them yet. */
-  default long unsent(CallSite site) {
-    return 0;
-  }
+  long unsent(CallSite site);
 
   /**
    * The bytes of open asks' texts that are in memory. Past a few megabytes, long ones go to disk.
    */
-  default long heldBytes() {
-    return 0;
-  }
+  long heldBytes();
 
   /** How many of a site's answers so far came from a request that the ask itself caused. */
   long paidAnswers(CallSite site);
 
   /** How long recent paid answers waited at their owners for a permit, smoothed. */
-  long queueMillis();
+  default long queueMillis() {
+    return 0;
+  }
 
   /** Withdraws every call that is still open. */
   @Override

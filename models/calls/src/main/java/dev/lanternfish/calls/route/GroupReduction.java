@@ -1,37 +1,33 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.lanternfish.core.model.Answer;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reduces a group of any size for ai_agg: texts are joined into chunks that fit a small context,
- * and the chunks' answers are reduced in the same way until one is left. Texts are sorted at each
- * level, so the same group makes the same requests in whatever order its rows came.
+ * Reduces a group for ai_agg: neighbouring texts are joined into chunks that fit a small context,
+ * and the chunks' answers are reduced in the same way until one is left. Every level keeps the
+ * order of the texts, and is asked for all at once.
  */
 final class GroupReduction {
   private static final int CHUNK_CHARACTERS = 12_000;
-  private static final int MOST_OPEN = 64;
   private static final int MOST_LEVELS = 32;
   private static final int SHORTEST_PIECE = 256;
   private static final String SEPARATOR = "\n\n";
 
   private final Function<Slice, CompletableFuture<Answer>> ask;
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
-  private final Deque<List<String>> chunks = new ArrayDeque<>();
-  private final Set<CompletableFuture<Answer>> open = new HashSet<>();
-  private final List<String> partials = new ArrayList<>();
-  private int level;
-  private boolean advancing;
+  private final Set<CompletableFuture<Answer>> open = ConcurrentHashMap.newKeySet();
 
   private GroupReduction(Function<Slice, CompletableFuture<Answer>> ask) {
     this.ask = ask;
@@ -40,101 +36,94 @@ final class GroupReduction {
   static CompletableFuture<Answer> start(
       List<?> texts, Function<Slice, CompletableFuture<Answer>> ask) {
     GroupReduction reduction = new GroupReduction(ask);
-    reduction.result.whenComplete((_, _) -> reduction.withdraw());
-    reduction.begin(texts.stream().filter(Objects::nonNull).map(String.class::cast).toList());
+    reduction.result.whenComplete((_, _) -> reduction.open.forEach(each -> each.cancel(false)));
+    reduction.reduce(texts.stream().filter(Objects::nonNull).map(String.class::cast).toList(), 1);
     return reduction.result;
   }
 
-  private synchronized void begin(List<String> texts) {
-    chunk(texts);
-    advance();
+  private void reduce(List<String> texts, int level) {
+    // Above the first level a chunk takes at least two texts, so that each level is smaller.
+    answers(chunks(texts, Math.min(level, 2)))
+        .thenAccept(
+            partials -> {
+              if (partials.size() == 1) {
+                result.complete(new Answer.Value(partials.getFirst()));
+              } else if (level == MOST_LEVELS) {
+                result.complete(
+                    new Answer.RowFailure(
+                        Answer.Reason.INPUT_TOO_LONG,
+                        "the model's context cannot hold two of its answers"));
+              } else {
+                reduce(partials, level + 1);
+              }
+            })
+        .whenComplete((_, error) -> failOn(error));
   }
 
-  /** Above the first level a chunk takes at least two texts, so that each level is smaller. */
-  private void chunk(List<String> texts) {
-    int fewest = level++ == 0 ? 1 : 2;
-    List<String> chunk = new ArrayList<>();
+  private static List<List<String>> chunks(List<String> texts, int fewest) {
+    List<List<String>> chunks = new ArrayList<>();
+    int start = 0;
     long characters = 0;
-    for (String text : texts.stream().sorted().toList()) {
-      if (chunk.size() >= fewest && characters + text.length() > CHUNK_CHARACTERS) {
-        chunks.add(chunk);
-        chunk = new ArrayList<>();
+    for (int i = 0; i < texts.size(); i++) {
+      if (i - start >= fewest && characters + texts.get(i).length() > CHUNK_CHARACTERS) {
+        chunks.add(texts.subList(start, i));
+        start = i;
         characters = 0;
       }
-      chunk.add(text);
-      characters += text.length() + SEPARATOR.length();
+      characters += texts.get(i).length() + SEPARATOR.length();
     }
-    chunks.add(chunk);
+    chunks.add(texts.subList(start, texts.size()));
+    return chunks;
   }
 
-  /** An answer can come before {@code ask} returns, so this loops instead of recurring. */
-  private void advance() {
-    if (advancing) {
-      return;
-    }
-    advancing = true;
-    while (!result.isDone() && open.size() < MOST_OPEN && (open.isEmpty() || !chunks.isEmpty())) {
-      if (chunks.poll() instanceof List<String> chunk) {
-        send(chunk);
-      } else if (partials.size() == 1) {
-        result.complete(new Answer.Value(partials.getFirst()));
-      } else if (level == MOST_LEVELS) {
-        result.complete(
-            new Answer.RowFailure(
-                Answer.Reason.INPUT_TOO_LONG,
-                "the model's context cannot hold two of its answers"));
-      } else {
-        chunk(partials);
-        partials.clear();
-      }
-    }
-    advancing = false;
+  /** In the chunks' order. One that had to be halved has several. */
+  private CompletableFuture<List<String>> answers(List<List<String>> chunks) {
+    List<CompletableFuture<List<String>>> parts = chunks.stream().map(this::answer).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
   }
 
-  private void send(List<String> chunk) {
-    CompletableFuture<Answer> answer = ask.apply(Slices.utf8Slice(String.join(SEPARATOR, chunk)));
-    open.add(answer);
-    answer.whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            answered(answer, chunk, value);
-          } else {
-            result.completeExceptionally(failure);
-          }
-        });
+  /** Never completes once the group has its result, which can then only be a failure. */
+  private CompletableFuture<List<String>> answer(List<String> chunk) {
+    if (result.isDone()) {
+      return new CompletableFuture<>();
+    }
+    CompletableFuture<Answer> asked = ask.apply(Slices.utf8Slice(String.join(SEPARATOR, chunk)));
+    open.add(asked);
+    if (result.isDone()) {
+      asked.cancel(false);
+    }
+    return asked
+        .thenCompose(
+            answer -> {
+              open.remove(asked);
+              if (answer instanceof Answer.Value(Object partial)) {
+                return completedFuture(List.of((String) partial));
+              }
+              if (answer instanceof Answer.RowFailure failure
+                  && failure.reason() == Answer.Reason.INPUT_TOO_LONG
+                  && (chunk.size() > 1 || String.join("", chunk).length() >= 2 * SHORTEST_PIECE)) {
+                return answers(halves(chunk));
+              }
+              result.complete(answer);
+              return new CompletableFuture<List<String>>();
+            })
+        .whenComplete((_, error) -> failOn(error));
   }
 
-  private synchronized void answered(
-      CompletableFuture<Answer> asked, List<String> chunk, Answer answer) {
-    open.remove(asked);
-    switch (answer) {
-      case Answer.Value(Object partial) -> partials.add((String) partial);
-      case Answer.RowFailure failure -> {
-        if (failure.reason() != Answer.Reason.INPUT_TOO_LONG || !halve(chunk)) {
-          result.complete(failure);
-        }
-      }
+  private static List<List<String>> halves(List<String> chunk) {
+    int size = chunk.size();
+    if (size > 1) {
+      return List.of(chunk.subList(0, size / 2), chunk.subList(size / 2, size));
     }
-    advance();
-  }
-
-  private boolean halve(List<String> chunk) {
-    if (chunk.size() > 1) {
-      chunks.add(chunk.subList(0, chunk.size() / 2));
-      chunks.add(chunk.subList(chunk.size() / 2, chunk.size()));
-      return true;
-    }
-    String text = String.join("", chunk);
-    if (text.length() < 2 * SHORTEST_PIECE) {
-      return false;
-    }
+    String text = chunk.getFirst();
     int middle = text.offsetByCodePoints(0, text.codePointCount(0, text.length()) / 2);
-    chunks.add(List.of(text.substring(0, middle)));
-    chunks.add(List.of(text.substring(middle)));
-    return true;
+    return List.of(List.of(text.substring(0, middle)), List.of(text.substring(middle)));
   }
 
-  private synchronized void withdraw() {
-    List.copyOf(open).forEach(answer -> answer.cancel(false));
+  private void failOn(@Nullable Throwable error) {
+    if (error != null) {
+      result.completeExceptionally(error);
+    }
   }
 }

@@ -165,10 +165,6 @@ public final class Activity {
     }
   }
 
-  public void attach(PlannedQuery plan, Execution execution) {
-    attach(plan, execution, false);
-  }
-
   /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution, boolean aside) {
     runs.add(new Run(plan, execution::stats, aside));

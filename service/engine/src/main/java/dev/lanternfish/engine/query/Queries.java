@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Consumer;
+import dev.lanternfish.engine.proxy.Passes;
+import dev.lanternfish.engine.proxy.StatementProxies;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -91,10 +94,14 @@ public final class Queries {
   private List<List<@Nullable Object>> collect(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     List<SqlType> types = plan.plan().root().root().types();
-    RowStream stream = start(plan, inputs);
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (Page page = stream.next(); page != null; page = stream.next()) {
-      rows.addAll(Values.rows(types, page));
+    Consumer<Page> keep = page -> rows.addAll(Values.rows(types, page));
+    try {
+      start(plan, inputs).forEach(keep);
+    } catch (StatementProxies.Refuted refuted) {
+      proxied().remark(refuted.getMessage() + "; starting again without it");
+      rows.clear();
+      execute(plan, inputs, false).forEach(keep);
     }
     return rows;
   }
@@ -113,7 +120,36 @@ public final class Queries {
         .toList();
   }
 
+  /** The plan with its estimates, for which it reads samples of the tables. */
+  List<String> explain(PlannedQuery plan) {
+    return proxied().explain(plan);
+  }
+
   private RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    return proxied().start(plan, ready -> execute(ready, inputs, false));
+  }
+
+  private ProxiedQueries proxied() {
+    return new ProxiedQueries(
+        scope,
+        new Passes() {
+          @Override
+          public PlannedQuery plan(Query query) {
+            return Queries.this.plan(query, null, Long.MAX_VALUE);
+          }
+
+          @Override
+          public void run(
+              PlannedQuery plan, Map<String, Iterator<Page>> inputs, Consumer<Page> rows) {
+            execute(plan, inputs, true).forEach(rows);
+          }
+        });
+  }
+
+  /**
+   * @param aside whether the plan only serves another, so that a job keeps no pieces of it
+   */
+  private RowStream execute(PlannedQuery plan, Map<String, Iterator<Page>> inputs, boolean aside) {
     Activity activity = scope.activity();
     if (!plan.plan().callSites().isEmpty()) {
       scope.services().limits().admit(activity);
@@ -125,8 +161,8 @@ public final class Queries {
                 inputs.get(source.name()),
                 () -> Iterators.singletonIterator(builtIn.get(source.name())));
     Execution execution =
-        scope.services().runner().start(plan.plan(), scope.context(), rows, scope.caller());
-    activity.attach(plan, execution);
+        scope.services().runner().start(plan.plan(), scope.context(), rows, aside ? scope.caller()::isFresh : scope.caller());
+    activity.attach(plan, execution, aside);
     return new RowStream() {
       private boolean paced;
 

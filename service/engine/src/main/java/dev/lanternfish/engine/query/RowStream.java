@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Consumer;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.Objects;
@@ -26,5 +27,12 @@ public interface RowStream {
 
   default Iterator<Page> iterator() {
     return Stream.generate(this::next).takeWhile(Objects::nonNull).iterator();
+  }
+
+  /** Reads all the remaining pages. */
+  default void forEach(Consumer<Page> reader) {
+    for (Page page = next(); page != null; page = next()) {
+      reader.accept(page);
+    }
   }
 }

@@ -49,6 +49,22 @@ class PayingTest {
   }
 
   @Test
+  void aGroupIsSentInItsStatedOrderOrElseAlwaysInTheSameOne() throws Exception {
+    String thread =
+        "SELECT ai_agg(m, 'Resolved?' %s) FROM (VALUES (1, 'Where'), (2, 'Sorry'), (3, 'Thanks')) v (n, m)";
+    assertThat(sql.rows(thread.formatted("ORDER BY n")))
+        .containsExactly(List.of(Answers.to("Where\n\nSorry\n\nThanks").text()));
+    assertThat(sql.rows(thread.formatted("ORDER BY n DESC")))
+        .containsExactly(List.of(Answers.to("Thanks\n\nSorry\n\nWhere").text()));
+
+    String shuffled = "SELECT ai_agg(repeat(body, 20), 'Themes?') FROM (TABLE notes ORDER BY random()) s";
+    var first = sql.rows(shuffled);
+    cluster.gateway().reset();
+    assertThat(sql.rows(shuffled)).isEqualTo(first);
+    assertThat(cluster.gateway().stats().arrivals).isZero();
+  }
+
+  @Test
   void systemQueriesAgreesWithTheBill() throws Exception {
     assertRight(sql.rows("SELECT body, ai_summarize(body) AS billed FROM notes"));
 
