@@ -17,6 +17,9 @@ final class Asker {
   /** The row, its futures and callbacks, and the caller's record of each call. */
   private static final int OVERHEAD_BYTES = 320;
 
+  /** What may wait on disk counts for this little, so that the node's pool bounds the disk too. */
+  private static final int DISK_BYTES_PER_BYTE = 4;
+
   private static final int BYTES_PER_TOKEN = 4;
 
   /** Makes a call's cost count for something when the model has no prices. */
@@ -56,6 +59,7 @@ final class Asker {
       row.calls = new ArrayList<>(questions.size());
       row.answers = new Answer[questions.size()];
       long bytes = fixedBytes + row.carried.length;
+      bytes += row.spooled == null ? 0 : row.spooled.length() / DISK_BYTES_PER_BYTE;
       int calls = 0;
       for (int i = 0; i < questions.size(); i++) {
         if (arguments.get(i).get(position) instanceof List<Object> values) {
@@ -69,8 +73,8 @@ final class Asker {
         List<Object> values = arguments.get(i).get(position);
         if (values != null && !guessed[i]) {
           long textBytes = AnswerRoom.sizeOf(values.getFirst());
-          // The caller counts a text for as long as it holds it, but a group's texts stay here.
-          bytes += values.getFirst() instanceof List ? textBytes : 0;
+          // A group's texts stay in memory. Others are the caller's, which counts those that do.
+          bytes += values.getFirst() instanceof List ? textBytes : textBytes / DISK_BYTES_PER_BYTE;
           tokens[i] += textBytes / BYTES_PER_TOKEN;
           send(row, i, questions.get(i), values, textBytes);
         }

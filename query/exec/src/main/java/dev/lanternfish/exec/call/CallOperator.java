@@ -49,8 +49,6 @@ final class CallOperator implements Operator {
   /** Once waiting rows hold this much memory, the long columns of further ones wait on disk. */
   private static final long SPOOL_BEYOND_BYTES = 4 << 20;
 
-  private static final long MAX_SPOOLED_BYTES = 4L << 30;
-
   private static final BitSet NO_STEPS = new BitSet();
 
   private final ModelCall node;
@@ -236,7 +234,7 @@ final class CallOperator implements Operator {
       if (withinMinimum
           || (count == 1 && waitingRows == 0 && exit.isEmpty())
           || (needed <= maxBytes
-              && spool.bytes() < MAX_SPOOLED_BYTES
+             
               && memory.tryResize(needed))) {
         return (int) count;
       }
