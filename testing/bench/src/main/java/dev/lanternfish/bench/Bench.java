@@ -1,11 +1,11 @@
 package dev.lanternfish.bench;
 
-import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
+import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;

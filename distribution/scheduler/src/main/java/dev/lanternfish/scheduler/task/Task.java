@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One fragment running on this node. However it ends, all that it holds is freed at once. */
 final class Task {
-  private static final long QUOTA_QUEUE_MILLIS = 100;
-
   private final TaskSpec spec;
   private final Site site;
   private final TaskContext context;
@@ -214,7 +212,7 @@ final class Task {
         counters.answers(),
         counters.failedRows(),
         readAhead().map(ahead -> ahead.exhausted().isDone()).orElse(false),
-        callers.stream().anyMatch(caller -> caller.queueMillis() > QUOTA_QUEUE_MILLIS),
+        counters.waitsForQuota(),
         whole ? requireNonNull(piece).pages() : List.of(),
         whole ? requireNonNull(piece).files() : List.of());
   }

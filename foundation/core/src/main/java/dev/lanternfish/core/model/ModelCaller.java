@@ -30,11 +30,6 @@ public interface ModelCaller extends AutoCloseable {
   /** How many of a site's answers so far came from a request that the ask itself caused. */
   long paidAnswers(CallSite site);
 
-  /** How long recent paid answers waited at their owners for a permit, smoothed. */
-  default long queueMillis() {
-    return 0;
-  }
-
   /** Withdraws every call that is still open. */
   @Override
   void close();

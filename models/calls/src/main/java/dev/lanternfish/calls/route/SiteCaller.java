@@ -47,8 +47,6 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     @Nullable SqlException failure();
 
     void fail(SqlException error);
-
-    void waited(int millis);
   }
 
   private final Services services;
@@ -241,7 +239,6 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     freeInARow = paid ? 0 : freeInARow + 1;
     if (paid) {
       paidAnswers.incrementAndGet();
-      task.waited(frame.queueMillis());
     }
     switch (frame.result()) {
       case Result.Failure(Answer.Reason reason, String message) ->

@@ -27,14 +27,11 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   /** Past this, long texts wait on disk. */
   private static final int TEXT_BYTES_IN_MEMORY = 4 << 20;
 
-  private static final double SMOOTHING = 1.0 / 64;
-
   private final SiteCaller.Services services;
   private final StatementContext statement;
   private final Texts texts;
   private final Map<Integer, SiteCaller> sites = new ConcurrentHashMap<>();
   private volatile @Nullable SqlException failure;
-  private volatile double queueMillis;
 
   TaskCaller(SiteCaller.Services services, StatementContext statement, Spool spool) {
     this.services = services;
@@ -103,20 +100,10 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
-  public long queueMillis() {
-    return Math.round(queueMillis);
-  }
-
-  @Override
   public void close() {
     services
         .loop()
         .execute(() -> fail(new SqlException(SqlState.QUERY_CANCELED, "the task has ended")));
-  }
-
-  @Override
-  public void waited(int millis) {
-    queueMillis += (millis - queueMillis) * SMOOTHING;
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

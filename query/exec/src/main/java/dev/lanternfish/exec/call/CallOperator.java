@@ -7,13 +7,11 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.memory.Reservation;
-import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Pace;
@@ -31,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes rows through a {@link ModelCall}'s steps.
  *
- * <p>A row starts only if its gateways' {@link Backlogs}, the memory budget and the rows still wanted all allow it, and
- * only while the next operator wants output. So a stalled gateway or reader stops the asking, and
- * through the buffer before this operator, the scan.
+ * <p>A row starts only if its gateways' {@link Backlogs}, the memory budget and the rows still
+ * wanted all allow it, and only while the next operator wants output. So a stalled gateway or
+ * reader stops the asking, and through the buffer before this operator, the scan.
  */
 final class CallOperator implements Operator {
   static final long MINIMUM_BYTES = 512 << 10;
@@ -233,9 +231,8 @@ final class CallOperator implements Operator {
       boolean withinMinimum = startedBytes() + count * rowBytes <= MINIMUM_BYTES;
       if (withinMinimum
           || (count == 1 && waitingRows == 0 && exit.isEmpty())
-          || (needed <= maxBytes
-             
-              && memory.tryResize(needed))) {
+          || (needed <= maxBytes && memory.tryResize(needed))) {
+
         return (int) count;
       }
     }

@@ -3,7 +3,6 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
-import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.GroupGate;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;

@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** One operator and its owners, in turns of 50 ms on a simulated clock. No paid answer ever comes. */
+/**
+ * One operator and its owners, in turns of 50 ms on a simulated clock. No paid answer ever comes.
+ */
 class BacklogTest {
-  private static final CallSite SITE = new CallSite(0, ModelFunction.SUMMARIZE, CallOperatorTest.MODEL);
+  private static final CallSite SITE =
+      new CallSite(0, ModelFunction.SUMMARIZE, CallOperatorTest.MODEL);
   private static final int TURNS_A_SECOND = 20;
 
   private final ArrayDeque<CompletableFuture<Answer>> queue = new ArrayDeque<>();

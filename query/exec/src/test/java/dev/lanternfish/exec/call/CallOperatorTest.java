@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.call;
 
-import dev.lanternfish.core.type.SqlType;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.lanternfish.core.type.SqlType.BIGINT;
 import static dev.lanternfish.core.type.SqlType.BOOLEAN;
@@ -21,6 +20,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.expr.Functions;
@@ -65,25 +65,24 @@ class CallOperatorTest {
   private TestTask task;
 
   private static Model modelAt(String gateway) {
-    return
-      new Model(
-          "m",
-          new Gateway(
-              gateway,
-              URI.create("http://unused"),
-              new Quota(1000, 0, 0, 0),
-              null,
-              Duration.ZERO,
-              Gateway.Http.AUTO),
-          Model.Kind.CHAT,
-          "m",
-          1,
-          1,
-          0,
-          0,
-          1,
-          Duration.ZERO,
-          0);
+    return new Model(
+        "m",
+        new Gateway(
+            gateway,
+            URI.create("http://unused"),
+            new Quota(1000, 0, 0, 0),
+            null,
+            Duration.ZERO,
+            Gateway.Http.AUTO),
+        Model.Kind.CHAT,
+        "m",
+        1,
+        1,
+        0,
+        0,
+        1,
+        Duration.ZERO,
+        0);
   }
 
   /** A predicate at site n accepts the multiples of n. */
@@ -337,7 +336,7 @@ class CallOperatorTest {
 
   @Test
   void longColumnsWaitOnDiskSoThatEveryRowIsAskedAbout() throws Exception {
-    body = id -> id + " ".repeat(100_000);
+    body = id -> id + " ".repeat(30_000);
     caller.hold(_ -> true);
     Expr head = Functions.call("left", List.of(BODY, new Expr.Constant(SqlType.INTEGER, 8L)));
     start(1000, List.of(summarize(0, null, head)), List.of(0, 1, 2), false, Limit.ALL);
@@ -346,7 +345,9 @@ class CallOperatorTest {
     caller.release();
     assertThat(task.readAll())
         .hasSize(1000)
-        .allMatch(row -> row.equals(List.of(row.get(0), body.apply((Long) row.get(0)), "A" + row.get(0))));
+        .allMatch(
+            row ->
+                row.equals(List.of(row.get(0), body.apply((Long) row.get(0)), "A" + row.get(0))));
   }
 
   @Test

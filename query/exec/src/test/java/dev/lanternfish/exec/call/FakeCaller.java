@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.call;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -15,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
@@ -26,6 +26,7 @@ final class FakeCaller implements ModelCaller {
   private final Queue<Asked> asked = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
   private final Multiset<Integer> callsBySite = ConcurrentHashMultiset.create();
+  private final Multiset<Integer> answersBySite = ConcurrentHashMultiset.create();
   private final Random random = new Random(1);
   private final BiFunction<CallSite, String, Answer> answers;
 
@@ -71,7 +72,10 @@ final class FakeCaller implements ModelCaller {
     Runnable reply =
         () ->
             answer.completeAsync(
-                () -> answers.apply(site, text),
+                () -> {
+                  answersBySite.add(site.id());
+                  return answers.apply(site, text);
+                },
                 CompletableFuture.delayedExecutor(
                     random.nextInt(3000), MICROSECONDS, Runnable::run));
     if (holds.test(text)) {
@@ -84,7 +88,7 @@ final class FakeCaller implements ModelCaller {
 
   @Override
   public long paidAnswers(CallSite site) {
-    return site.id() == storedSite ? 0 : callsBySite.count(site.id());
+    return site.id() == storedSite ? 0 : answersBySite.count(site.id());
   }
 
   @Override

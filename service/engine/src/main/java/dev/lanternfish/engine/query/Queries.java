@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Consumer;
-import dev.lanternfish.engine.proxy.Passes;
-import dev.lanternfish.engine.proxy.StatementProxies;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -11,6 +8,8 @@ import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.proxy.Passes;
+import dev.lanternfish.engine.proxy.StatementProxies;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.ScanSource;
@@ -33,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,14 @@ public final class Queries {
                 inputs.get(source.name()),
                 () -> Iterators.singletonIterator(builtIn.get(source.name())));
     Execution execution =
-        scope.services().runner().start(plan.plan(), scope.context(), rows, aside ? scope.caller()::isFresh : scope.caller());
+        scope
+            .services()
+            .runner()
+            .start(
+                plan.plan(),
+                scope.context(),
+                rows,
+                aside ? scope.caller()::isFresh : scope.caller());
     activity.attach(plan, execution, aside);
     return new RowStream() {
       private boolean paced;

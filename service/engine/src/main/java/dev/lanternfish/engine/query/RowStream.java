@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Consumer;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -57,7 +57,8 @@ class PayingTest {
     assertThat(sql.rows(thread.formatted("ORDER BY n DESC")))
         .containsExactly(List.of(Answers.to("Thanks\n\nSorry\n\nWhere").text()));
 
-    String shuffled = "SELECT ai_agg(repeat(body, 20), 'Themes?') FROM (TABLE notes ORDER BY random()) s";
+    String shuffled =
+        "SELECT ai_agg(repeat(body, 20), 'Themes?') FROM (TABLE notes ORDER BY random()) s";
     var first = sql.rows(shuffled);
     cluster.gateway().reset();
     assertThat(sql.rows(shuffled)).isEqualTo(first);

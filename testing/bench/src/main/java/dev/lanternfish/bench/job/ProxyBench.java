@@ -36,7 +36,8 @@ public final class ProxyBench implements Callable<Integer> {
     try (ScratchCluster scratch = new ScratchCluster();
         FakeModelProcess model = FakeModelProcess.start();
         Sql sql = new Sql(scratch.start(2, 1).connect(0))) {
-      OvernightJob.defineModel(sql, model.client().url(), "requests_per_second = 15000, http = '2'", 1);
+      OvernightJob.defineModel(
+          sql, model.client().url(), "requests_per_second = 15000, http = '2'", 1);
       for (Path file : files) {
         measure(file.toAbsolutePath(), sql, model.client());
       }
@@ -46,13 +47,16 @@ public final class ProxyBench implements Callable<Integer> {
 
   private void measure(Path file, Sql sql, FakeModelClient gateway) throws SQLException {
     gateway.configure(Map.of("labels_csv", file.toString(), "median", "5ms", "tail_share", 0));
-    sql.run("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT * FROM read_csv(%s)".formatted(Sql.literal(file)));
+    sql.run(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT * FROM read_csv(%s)"
+            .formatted(Sql.literal(file)));
     String labels =
         sql.rows("SELECT DISTINCT label FROM t ORDER BY 1").stream()
             .map(row -> Sql.literal(String.valueOf(row.getFirst())))
             .collect(Collectors.joining(", "));
     String agreed = "SELECT avg((ai_classify(text, ARRAY[%s]%s) = label)::int) FROM t";
-    checkState(sql.number(agreed.formatted(labels, "")) == 1, "the model must give the file's labels");
+    checkState(
+        sql.number(agreed.formatted(labels, "")) == 1, "the model must give the file's labels");
     double rows = sql.number("SELECT count(*) FROM t");
     DoubleSummaryStatistics calls = new DoubleSummaryStatistics();
     DoubleSummaryStatistics agreements = new DoubleSummaryStatistics();
