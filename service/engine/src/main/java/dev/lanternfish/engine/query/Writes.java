@@ -79,7 +79,7 @@ public final class Writes {
 
   /** The plan with its estimates, for which it reads samples of the tables. */
   List<String> explain(BoundStatement statement) {
-    return plan(statement).explain();
+    return queries.explain(plan(statement));
   }
 
   /** The query that makes the statement's calls. */

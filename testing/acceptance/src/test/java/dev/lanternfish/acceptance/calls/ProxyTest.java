@@ -1,0 +1,200 @@
+package dev.lanternfish.acceptance.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.DigestCheck;
+import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.cluster.Member.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The learned proxy through SQL. Its statistics are judged over many seeds in its own module. */
+class ProxyTest {
+  private static final double EASY = 0.01;
+  private static final int ROWS = 20_000;
+  private static final String LABEL = "ai_classify(body, ARRAY['a', 'b', 'c'], agreement => 0.9)";
+  private static final Tickets TICKETS =
+      new Tickets(ROWS, 3, Tickets.previousMonth(), 1, 0.1, Tickets.Placement.NATURAL, false, 150);
+
+  @AutoClose static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(20_000);
+  @AutoClose Sql sql;
+
+  @BeforeAll
+  static void load() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      OvernightJob.load(sql, OvernightJob.writeFiles(TICKETS, CLUSTER.dir().resolve("tickets")));
+      OvernightJob.loadAccounts(sql);
+    }
+  }
+
+  @BeforeEach
+  void startAfresh() throws Exception {
+    sql = CLUSTER.connect();
+    sql.run("CLEAR MODEL CACHE; SET model_hedging = off");
+    CLUSTER.gateway().configure(Map.of("difficulty", EASY, "share_drift", 0));
+    CLUSTER.gateway().reset();
+  }
+
+  private static List<Path> storedProxies() throws IOException {
+    Path folder = CLUSTER.dir().resolve("store/proxies");
+    try (Stream<Path> files = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
+      return files.filter(Files::isRegularFile).filter(f -> f.toFile().length() > 0).toList();
+    }
+  }
+
+  private String explain(String query) throws SQLException {
+    return sql.rows("EXPLAIN " + query).stream()
+        .map(List::getFirst)
+        .collect(Collectors.joining("\n"));
+  }
+
+  @Test
+  void theOvernightJobKeepsItsPromiseThroughALostWorkerAndARerunIsFree() throws Exception {
+    OvernightJob job =
+        new OvernightJob(TICKETS, "tickets", false, new OvernightJob.Variant(true, 0.9, EASY, 0));
+    sql.run("SUBMIT JOB night AS " + job.statement("digest"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> !storedProxies().isEmpty());
+    CLUSTER.nodes().nodes(Role.WORKER).getFirst().kill();
+    sql.run("WAIT FOR JOB night");
+    CLUSTER.nodes().up();
+
+    DigestCheck digest = DigestCheck.of(job, sql, "digest");
+    assertThat(digest.rows()).isEqualTo(ROWS);
+    assertThat(digest.differing()).isBetween(1L, digest.labels() / 10);
+    assertThat(CLUSTER.gateway().stats().distinctInputs)
+        .isLessThan(digest.distinctRequests() * 2 / 3);
+
+    sql.run(job.statement("second"));
+    CLUSTER.gateway().reset();
+    sql.run(job.statement("third"));
+    assertThat(CLUSTER.gateway().stats().arrivals).isZero();
+    assertThat(sql.rows("TABLE digest EXCEPT TABLE third")).isEmpty();
+  }
+
+  @Test
+  void itsAnswersAreMarkedAndNeverStoredAsTheModels() throws Exception {
+    sql.run(
+        "CREATE TABLE marked AS SELECT body, %1$s AS label, ai_source(%1$s) AS source, ai_error(%1$s) AS error FROM tickets"
+            .formatted(LABEL));
+    assertThat(sql.number("SELECT count(error) FROM marked")).isZero();
+    assertThat(sql.number("SELECT count(*) FROM marked WHERE source = 'proxy'"))
+        .isGreaterThan(ROWS / 2);
+    assertThat(
+            sql.rows(
+                "SELECT 1 FROM marked GROUP BY body HAVING count(DISTINCT label || source) > 1"))
+        .isEmpty();
+
+    String differing =
+        "SELECT count(*) FROM marked WHERE source = '%s' AND label <> ai_classify(body, ARRAY['a', 'b', 'c'])";
+    CLUSTER.gateway().reset();
+    assertThat(sql.number(differing.formatted("model"))).isZero();
+    assertThat(CLUSTER.gateway().stats().arrivals).isZero();
+    assertThat(sql.number(differing.formatted("proxy"))).isBetween(1.0, ROWS * 0.1);
+  }
+
+  @Test
+  void answersThatCannotBeLearnedCostNothingMore() throws Exception {
+    CLUSTER.gateway().configure(Map.of("difficulty", 0));
+    String call = "ai_filter(body, 'late?', agreement => 0.9)";
+
+    assertThat(sql.rows("SELECT DISTINCT ai_source(%s) FROM tickets".formatted(call)))
+        .containsExactly(List.of("model"));
+    assertThat((double) CLUSTER.gateway().stats().arrivals)
+        .isEqualTo(sql.number("SELECT count(DISTINCT body) FROM tickets"));
+  }
+
+  @Test
+  void aRefutedProxyFailsAQueryAndRestartsAWrite() throws Exception {
+    for (String statement :
+        List.of(
+            "SELECT count(%s) FROM tickets",
+            "CREATE TABLE redone AS SELECT ai_source(%s) AS source FROM tickets")) {
+      startAfresh();
+      // This fails between its proxy and its audit, and then the model changes.
+      assertThatThrownBy(() -> sql.run("SELECT %s, 1 / (id - 5) FROM tickets".formatted(LABEL)))
+          .hasMessageContaining("division by zero");
+      CLUSTER.gateway().configure(Map.of("share_drift", 1));
+      String text = statement.formatted(LABEL);
+      if (text.startsWith("SELECT")) {
+        assertThatThrownBy(() -> sql.run(text)).hasMessageContaining("breaks its promise");
+      } else {
+        sql.run(text);
+        assertThat(sql.rows("SELECT source, count(*) FROM redone GROUP BY 1"))
+            .containsExactly(List.of("model", "" + ROWS));
+      }
+      assertThat(storedProxies()).isEmpty();
+    }
+  }
+
+  @Test
+  void aProxyBelongsToItsUserAndGoesWithTheAnswers() throws Exception {
+    String query = "SELECT count(%s) FROM tickets".formatted(LABEL);
+    assertThat(explain(query)).contains("a proxy will be learned");
+    assertThat(CLUSTER.gateway().stats().arrivals).isZero();
+    sql.run(query);
+    assertThat(explain(query)).contains("its stored proxy left");
+
+    sql.run(
+        "CREATE USER ana PASSWORD 'a long passphrase'; GRANT SELECT ON tickets TO ana; GRANT USAGE ON MODEL small TO ana");
+    try (Sql ana =
+        new Sql(
+            DriverManager.getConnection(
+                sql.connection().getMetaData().getURL(), "ana", "a long passphrase"))) {
+      assertThat(ana.rows("EXPLAIN " + query).toString()).contains("a proxy will be learned");
+    }
+
+    Path file = storedProxies().getFirst();
+    byte[] damaged = Files.readAllBytes(file);
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(file, damaged);
+    assertThat(sql.number(query)).isEqualTo(ROWS);
+    assertThat(storedProxies()).hasSize(1).doesNotContain(file);
+
+    sql.run("CLEAR MODEL CACHE");
+    assertThat(storedProxies()).isEmpty();
+  }
+
+  @Test
+  void aBudgetCountsTheSample() throws Exception {
+    sql.run("SET max_model_calls = 2500");
+    assertThatThrownBy(() -> sql.run("SELECT count(%s) FROM tickets".formatted(LABEL)))
+        .hasMessageContaining("max_model_calls");
+    assertThat(CLUSTER.gateway().stats().arrivals).isBetween(1L, 2500L);
+  }
+
+  @Test
+  void explainSaysWhyEveryRowMustBeAskedAbout() throws Exception {
+    String query = "SELECT " + LABEL + " FROM tickets ";
+    assertThat(explain(query + "LIMIT 5")).contains("a LIMIT");
+    assertThat(explain(query + "WHERE id < 500")).contains("fewer than 10,000 rows");
+    assertThat(explain(query + "WHERE ai_filter(body, 'late?')")).contains("another model call");
+    assertThat(explain(query + "WHERE random() < 0.9")).contains("may differ");
+    assertThat(
+            explain("SELECT ai_classify(body, ARRAY[status, 'b'], agreement => 0.9) FROM tickets"))
+        .contains("not constants");
+    assertThatThrownBy(() -> sql.run("SELECT ai_sentiment('a', agreement => 98)"))
+        .hasMessageContaining("at most 1");
+    assertThatThrownBy(() -> sql.run("SELECT ai_summarize('a', agreement => 0.9)"))
+        .hasMessageContaining("no argument named");
+  }
+}
