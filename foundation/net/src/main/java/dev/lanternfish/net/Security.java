@@ -1,5 +1,6 @@
 package dev.lanternfish.net;
 
+import java.security.PublicKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -20,14 +21,18 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /**
  * Encryption and proofs of the cluster's secret.
  *
- * <p>Certificates are not checked. Instead each proof covers key material of its own TLS session
- * (RFC 9266), so a proof relayed by a man in the middle is wrong on the second session.
+ * <p>Certificates are not checked. Instead each proof covers the public key that its side took
+ * for the server's, much as in RFC 5929. A man in the middle must show another,
+ * so a proof that he relays is wrong.
+ *
+ * <p>BoringSSL does the work, since a worker's first exchange opens a link to and from every other
+ * worker, and the JDK's handshakes cost many times as much.
  */
 final class Security {
   private static final int NONCE_BYTES = 32;
@@ -41,7 +46,9 @@ final class Security {
   private final HashFunction hmac;
   private final Predicate<InetAddress> mayBePlain;
   private final Supplier<SslContext> clientTls = Suppliers.memoize(Security::clientContext);
-  private final Supplier<SslContext> serverTls = Suppliers.memoize(Security::serverContext);
+  private final Supplier<SelfSigned> identity = Suppliers.memoize(SelfSigned::create);
+  private final Supplier<SslContext> serverTls =
+      Suppliers.memoize(() -> serverContext(identity.get()));
 
   Security(String secret, Predicate<InetAddress> mayBePlain) {
     if (secret.isEmpty()) {
@@ -70,7 +77,10 @@ final class Security {
   }
 
   SslHandler tls(Channel channel, Side side) {
-    return (side == Side.CLIENT ? clientTls : serverTls).get().newHandler(channel.alloc());
+    SslHandler tls = (side == Side.CLIENT ? clientTls : serverTls).get().newHandler(channel.alloc());
+    // The whole handshake has one limit. A shorter one would only start a slow one over.
+    tls.setHandshakeTimeoutMillis(0);
+    return tls;
   }
 
   byte[] proof(Channel channel, Side side, byte[] serverNonce, byte[] hello) throws SSLException {
@@ -78,10 +88,15 @@ final class Security {
     proof.putInt(serverNonce.length).putBytes(serverNonce).putInt(hello.length).putBytes(hello);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
-      var session = (ExtendedSSLSession) tls.engine().getSession();
-      proof.putBytes(session.exportKeyingMaterialData("EXPORTER-Channel-Binding", null, 32));
+      proof.putBytes(serverKey(tls.engine()).getEncoded());
     }
     return proof.hash().asBytes();
+  }
+
+  private PublicKey serverKey(SSLEngine engine) throws SSLException {
+    return engine.getUseClientMode()
+        ? engine.getSession().getPeerCertificates()[0].getPublicKey()
+        : identity.get().certificate().getPublicKey();
   }
 
   private static SslContext clientContext() {
@@ -91,14 +106,13 @@ final class Security {
             .endpointIdentificationAlgorithm(null));
   }
 
-  private static SslContext serverContext() {
-    SelfSigned identity = SelfSigned.create();
+  private static SslContext serverContext(SelfSigned identity) {
     return build(SslContextBuilder.forServer(identity.key(), identity.certificate()));
   }
 
   private static SslContext build(SslContextBuilder builder) {
     try {
-      return builder.sslProvider(SslProvider.JDK).protocols("TLSv1.3").build();
+      return builder.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
     } catch (SSLException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.handler.ssl.SslProvider;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.net.Transport;
 import io.netty.bootstrap.Bootstrap;
@@ -226,6 +227,7 @@ final class Connector {
             : List.of(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
     try {
       return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.JDK)
           .trustManager(gateway.caFile() == null ? null : new File(gateway.caFile()))
           .endpointIdentificationAlgorithm("HTTPS")
           .applicationProtocolConfig(
