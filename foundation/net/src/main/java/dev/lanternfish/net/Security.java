@@ -1,6 +1,5 @@
 package dev.lanternfish.net;
 
-import java.security.PublicKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -18,6 +17,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,9 +27,9 @@ import javax.net.ssl.SSLException;
 /**
  * Encryption and proofs of the cluster's secret.
  *
- * <p>Certificates are not checked. Instead each proof covers the public key that its side took
- * for the server's, much as in RFC 5929. A man in the middle must show another,
- * so a proof that he relays is wrong.
+ * <p>Certificates are not checked. Instead each proof covers the public key that its side took for
+ * the server's, much as in RFC 5929. A man in the middle must show another, so a proof that he
+ * relays is wrong.
  *
  * <p>BoringSSL does the work, since a worker's first exchange opens a link to and from every other
  * worker, and the JDK's handshakes cost many times as much.
@@ -77,7 +77,8 @@ final class Security {
   }
 
   SslHandler tls(Channel channel, Side side) {
-    SslHandler tls = (side == Side.CLIENT ? clientTls : serverTls).get().newHandler(channel.alloc());
+    SslHandler tls =
+        (side == Side.CLIENT ? clientTls : serverTls).get().newHandler(channel.alloc());
     // The whole handshake has one limit. A shorter one would only start a slow one over.
     tls.setHandshakeTimeoutMillis(0);
     return tls;

@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.http;
 
-import io.netty.handler.ssl.SslProvider;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.net.Transport;
 import io.netty.bootstrap.Bootstrap;
@@ -18,6 +17,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.File;
