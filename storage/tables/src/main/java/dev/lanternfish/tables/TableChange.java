@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +32,13 @@ record TableChange(
     ROWS
   }
 
-  /** Whether the rows to add were chosen by what the table lacks. */
-  enum Absence {
-    UNCHECKED,
-    CHECKED,
-    /** Checked, but the table changed before any row was added. */
-    OUTDATED
-  }
-
   static TableChange of(@Nullable TableEntry before, TableEntry after) {
     return new TableChange(before, after, Reliance.NOTHING, Absence.UNCHECKED, Set.of(), false);
   }
 
   /** A further step, which leaves the table as {@code next}. */
   TableChange then(@Nullable TableEntry next, Reliance needed, Set<String> replaced) {
-    if (absence == Absence.OUTDATED || (overtaken && needed == Reliance.ROWS)) {
+    if (absence.outdated() || (overtaken && needed == Reliance.ROWS)) {
       throw ConflictException.on(requireNonNull(after).name());
     }
     return new TableChange(
@@ -59,14 +50,12 @@ record TableChange(
         overtaken);
   }
 
-  TableChange withAbsenceChecked() {
-    return new TableChange(before, after, reliance, Absence.CHECKED, removed, overtaken);
+  TableChange with(Absence changed) {
+    return new TableChange(before, after, reliance, changed, removed, overtaken);
   }
 
   /** The same change on a newer version of the table, which it turns into {@code merged}. */
   TableChange movedTo(TableEntry newer, TableEntry merged) {
-    boolean outdated = Objects.equals(before, after) && absence != Absence.UNCHECKED;
-    return new TableChange(
-        newer, merged, reliance, outdated ? Absence.OUTDATED : absence, removed, true);
+    return new TableChange(newer, merged, reliance, absence.overtaken(), removed, true);
   }
 }

@@ -67,10 +67,10 @@ final class TableMerge {
     }
     var our = new FileChanges(files, base, ours);
     var their = new FileChanges(files, base, theirs);
-    boolean checksAbsence = change.absence() == TableChange.Absence.CHECKED;
+    boolean checksAbsence = !change.absence().added().isEmpty();
     if (checksAbsence || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
-      if (checksAbsence && !their.added().isEmpty()) {
+      if (their.added().stream().anyMatch(change.absence()::mayBeIn)) {
         throw ConflictException.of(new ConflictException.Race(before.name(), true));
       }
       if (their.removed().stream().map(DataFile::location).anyMatch(change.removed()::contains)) {

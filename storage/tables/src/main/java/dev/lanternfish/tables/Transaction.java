@@ -6,7 +6,9 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.TableChange.Reliance;
+import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -211,10 +213,13 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * Says that the rows about to be written depend on which rows the table lacks. Writing them then
-   * conflicts with a transaction that adds rows first.
+   * conflicts with a transaction that first adds rows which may be the same.
+   *
+   * @param keys for each way in which rows were looked up, the positions of the columns compared
    */
-  public void relyOnAbsence(TableName name) {
-    record(name, changeOf(name).withAbsenceChecked());
+  public void relyOnAbsence(TableName name, List<Set<Integer>> keys) {
+    TableChange change = changeOf(name);
+    record(name, change.with(change.absence().lookedUpBy(existing(name).schema(), keys)));
   }
 
   /**
@@ -370,8 +375,15 @@ public final class Transaction implements AutoCloseable {
       Reliance reliance,
       Set<String> removed,
       Function<TableMetadata, String> edit) {
-    var edited = new TableEntry(name, edit.apply(existing(name).metadata()));
-    record(name, changeOf(name).then(edited, reliance, removed));
+    TableMetadata table = existing(name).metadata();
+    var edited = new TableEntry(name, edit.apply(table));
+    TableChange change = changeOf(name).then(edited, reliance, removed);
+    if (change.absence().isChecked()) {
+      MetadataFiles files = storage.metadata();
+      var written = new FileChanges(files, table, files.table(edited.metadataLocation()));
+      change = change.with(change.absence().adding(written.added()));
+    }
+    record(name, change);
   }
 
   /** What the transaction has done so far to the table that now has this name. */

@@ -72,13 +72,14 @@ public final class Work implements AutoCloseable {
     staged.require(newer -> condition.accept(new Draft(newer)));
   }
 
-  /** See {@link Transaction#noteRead} and {@link Transaction#relyOnAbsence}. */
-  public void noteRead(TableName table, boolean toInsertWhatIsMissing) {
-    if (toInsertWhatIsMissing) {
-      staged.relyOnAbsence(table);
-    } else {
-      staged.noteRead(table);
-    }
+  /** See {@link Transaction#noteRead}. */
+  public void noteRead(TableName table) {
+    staged.noteRead(table);
+  }
+
+  /** See {@link Transaction#relyOnAbsence}. */
+  public void relyOnAbsence(TableName table, List<Set<Integer>> keys) {
+    staged.relyOnAbsence(table, keys);
   }
 
   public long catalogVersion() {

@@ -1,14 +1,21 @@
 package dev.lanternfish.engine.query;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.algebra.LookUpKeys;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.tables.TableName;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,6 +28,7 @@ final class BindingEffects {
 
   private final Set<TableName> read = new HashSet<>();
   private final Set<TableName> insertedInto = new HashSet<>();
+  private List<Set<Integer>> lookUpKeys = List.of();
   private boolean hasActions;
   private boolean acting;
 
@@ -42,11 +50,31 @@ final class BindingEffects {
 
   /** A statement that reads the table that it inserts into is taken to insert what is missing. */
   void noteReads(Work work) {
-    read.forEach(table -> work.noteRead(table, insertedInto.contains(table)));
+    read.forEach(work::noteRead);
+    Sets.intersection(read, insertedInto).forEach(table -> work.relyOnAbsence(table, lookUpKeys));
+  }
+
+  private static List<Set<Integer>> lookUpKeys(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Rows _ -> List.of();
+      case BoundStatement.Append append -> lookUpKeys(append.query(), append.table());
+      case BoundStatement.Rewrite rewrite -> lookUpKeys(rewrite.changes(), rewrite.table());
+    };
+  }
+
+  private static List<Set<Integer>> lookUpKeys(Query query, Relation.Table target) {
+    String location = ((ScanSource.Table) target.source()).metadataLocation();
+    return LookUpKeys.of(
+        query,
+        source ->
+            source instanceof ScanSource.Table table && table.metadataLocation().equals(location));
   }
 
   /** Returns whether the statement must be bound again, which then performs its actions. */
   boolean prepare(Scope scope, BoundStatement bound) {
+    if (!Collections.disjoint(read, insertedInto)) {
+      lookUpKeys = lookUpKeys(bound);
+    }
     if (hasActions) {
       // Only there is each action sure to be evaluated, and just once.
       if (!LiteralRows.isListOfConstants(bound)) {

@@ -71,13 +71,43 @@ class ConflictsTest {
           INSERT INTO t SELECT 2, 0 WHERE 2 NOT IN (SELECT k FROM t) | SELECT 1
           """)
   void whatMissedAnInsertDoesNotCommit(String before, String after) throws Exception {
-    first.run("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS k, 10 AS v");
+    first.run("DROP TABLE IF EXISTS t, u; CREATE TABLE t AS SELECT 1 AS k, 10 AS v");
     first.run("BEGIN; " + before);
     second.run("INSERT INTO t VALUES (2, 20)");
     assertFails(first, after + "; COMMIT", "40001");
     first.run("ROLLBACK");
     assertThat(first.rows("SELECT k, v FROM t ORDER BY k"))
         .containsExactly(List.of("1", "10"), List.of("2", "20"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | MERGE INTO u USING n ON u.k = n.k WHEN MATCHED THEN UPDATE SET v = n.v WHEN NOT MATCHED THEN INSERT VALUES (n.k, n.v)
+          true  | MERGE INTO u USING n ON u.v = n.v AND n.k = u.k WHEN NOT MATCHED THEN INSERT VALUES (n.k, n.v)
+          true  | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT k FROM u)
+          true  | INSERT INTO u SELECT * FROM n WHERE NOT EXISTS (SELECT FROM u WHERE u.k = n.k)
+          true  | INSERT INTO u SELECT n.* FROM n LEFT JOIN u USING (k) WHERE u.k IS NULL
+          false | MERGE INTO u USING n ON u.k = n.k OR u.v = n.v WHEN NOT MATCHED THEN INSERT VALUES (n.k, n.v)
+          false | MERGE INTO u USING n ON u.k % 10 = n.k WHEN NOT MATCHED THEN INSERT VALUES (n.k, n.v)
+          false | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT k FROM u) AND v NOT IN (SELECT v FROM u)
+          false | INSERT INTO u SELECT max(k) + 1, 'b' FROM u
+          """)
+  void anUpsertConflictsOnlyWithRowsThatMayBeItsOwn(boolean commits, String upsert)
+      throws Exception {
+    first.run("DROP TABLE IF EXISTS u, n; CREATE TABLE u AS SELECT 1 AS k, 'a' AS v");
+    first.run("CREATE TABLE n AS SELECT 2::bigint AS k, 'b' AS v");
+    first.run("BEGIN; " + upsert);
+    second.run("INSERT INTO u VALUES (12, 'b')");
+    if (commits) {
+      first.run("COMMIT");
+      assertThat(first.number("SELECT sum(k) FROM u")).isEqualTo(15);
+    } else {
+      assertFails(first, "COMMIT", "40001");
+    }
   }
 
   @Test

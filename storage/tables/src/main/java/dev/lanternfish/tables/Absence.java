@@ -1,0 +1,78 @@
+package dev.lanternfish.tables;
+
+import dev.lanternfish.tables.schema.IcebergTypes;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that were added because the table lacked them. Another writer's file may hold the same rows,
+ * unless its bounds are apart from theirs in some column of each key that they were looked up by.
+ *
+ * @param keys an empty one rules out no file
+ * @param outdated whether the table changed after the look-up and before any row was added
+ */
+record Absence(Set<List<NestedField>> keys, List<DataFile> added, boolean outdated) {
+  static final Absence UNCHECKED = new Absence(Set.of(), List.of(), false);
+
+  boolean isChecked() {
+    return !keys.isEmpty();
+  }
+
+  Absence lookedUpBy(TableSchema schema, List<Set<Integer>> positions) {
+    Set<List<NestedField>> all = new HashSet<>(keys);
+    for (Set<Integer> key : positions) {
+      all.add(
+          key.stream()
+              .filter(position -> position >= 0 && IcebergTypes.isOrdered(schema.type(position)))
+              .map(schema::field)
+              .toList());
+    }
+    return new Absence(all, added, false);
+  }
+
+  Absence adding(List<DataFile> files) {
+    return new Absence(keys, Stream.concat(added.stream(), files.stream()).toList(), outdated);
+  }
+
+  Absence overtaken() {
+    return new Absence(keys, added, isChecked() && added.isEmpty());
+  }
+
+  boolean mayBeIn(DataFile theirs) {
+    return keys.stream()
+        .anyMatch(
+            key ->
+                added.stream()
+                    .anyMatch(ours -> key.stream().noneMatch(field -> apart(field, ours, theirs))));
+  }
+
+  private static boolean apart(NestedField field, DataFile a, DataFile b) {
+    return isBelow(field, a.upperBounds(), b.lowerBounds())
+        || isBelow(field, b.upperBounds(), a.lowerBounds());
+  }
+
+  private static boolean isBelow(
+      NestedField field,
+      @Nullable Map<Integer, ByteBuffer> uppers,
+      @Nullable Map<Integer, ByteBuffer> lowers) {
+    ByteBuffer upper = uppers == null ? null : uppers.get(field.fieldId());
+    ByteBuffer lower = lowers == null ? null : lowers.get(field.fieldId());
+    return upper != null
+        && lower != null
+        && Comparators.forType(field.type().asPrimitiveType())
+                .compare(
+                    Conversions.fromByteBuffer(field.type(), upper),
+                    Conversions.fromByteBuffer(field.type(), lower))
+            < 0;
+  }
+}
