@@ -40,9 +40,11 @@ import dev.lanternfish.planner.rewrite.OrderJoins;
 import dev.lanternfish.planner.rewrite.PruneUnused;
 import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
+import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
 import dev.lanternfish.planner.subquery.CountsToExists;
 import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,10 +66,23 @@ public final class Planner {
   /** A job finds its finished pieces only if its plan is the same, whichever workers are up. */
   private static final int JOB_WORKERS = 8;
 
+  public static final long SMALL_TABLE_ROWS = 10_000;
+
   private final Environment environment;
+  private final long smallRows;
 
   public Planner(Environment environment) {
+    this(environment, SMALL_TABLE_ROWS);
+  }
+
+  private Planner(Environment environment, long smallRows) {
     this.environment = environment;
+    this.smallRows = smallRows;
+  }
+
+  /** Takes the most rows that are not worth sharing out among the workers. */
+  public Planner withSmallTables(long rows) {
+    return new Planner(environment, rows);
   }
 
   /**
@@ -118,6 +133,7 @@ public final class Planner {
                 estimator,
                 context.job() ? JOB_WORKERS : environment.workers(),
                 context.job(),
+                smallRows,
                 annotations)
             .plan(rel, outputs, target, readInPart);
     List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
@@ -129,7 +145,11 @@ public final class Planner {
             Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()));
     return new PlannedQuery(
         plan,
-        new PlanText(plan, annotations, context.timeZone()),
+        new PlanText(
+            plan,
+            annotations,
+            context.timeZone(),
+            SharedQueries.nodes(rel).stream().noneMatch(Rel.Barrier.class::isInstance)),
         sites,
         () ->
             new CallReport(
@@ -155,6 +175,7 @@ public final class Planner {
     return List.of(
         // Leave fewer kinds of node for the other rules to know.
         everywhere(new FoldConstants(context)::apply),
+        everywhere(SpellOutOrder::apply),
         everywhere(LowerValues::apply),
         everywhere(LowerSetOperations::apply),
         everywhere(LowerAggregates::apply),
@@ -169,6 +190,7 @@ public final class Planner {
         everywhere(InlineAliases::apply),
         everywhere(PushDownFilters::apply),
         rel -> NarrowShared.rowsAndColumns(rel, outputs),
+        everywhere(new SplitRowMembership(estimator)::apply),
         everywhere(SplitDistinctAggregates::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),

@@ -162,6 +162,11 @@ final class Quillfield implements CatalogView, Planner.Environment {
   public void checkPrivilege(Relation relation, AccessStatement.Privilege privilege) {}
 
   @Override
+  public boolean isOpenToUser(Relation.Table table) {
+    return true;
+  }
+
+  @Override
   public CatalogView insideView(Relation.View view) {
     return this;
   }

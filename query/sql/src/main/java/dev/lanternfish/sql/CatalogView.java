@@ -30,6 +30,9 @@ public interface CatalogView {
   /** Fails with 42501 unless the user holds the privilege. */
   void checkPrivilege(Relation relation, Privilege privilege);
 
+  /** Whether the statement's own user, and not a view's owner, may read all rows of a table. */
+  boolean isOpenToUser(Relation.Table table);
+
   /** The catalog in which a view's query is bound, which has the privileges of the view's owner. */
   CatalogView insideView(Relation.View view);
 

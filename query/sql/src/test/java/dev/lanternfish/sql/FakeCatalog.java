@@ -78,6 +78,11 @@ final class FakeCatalog implements CatalogView {
   }
 
   @Override
+  public boolean isOpenToUser(Relation.Table table) {
+    return true;
+  }
+
+  @Override
   public CatalogView insideView(Relation.View view) {
     return this;
   }

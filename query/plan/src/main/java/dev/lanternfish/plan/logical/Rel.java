@@ -63,6 +63,12 @@ public sealed interface Rel {
   /** In the step of a {@link Recursive}, its columns at these positions in the round before. */
   record LastRound(Term round, List<Variable> variables, List<Integer> positions) implements Rel {}
 
+  /**
+   * Stands on a view whose tables the user may not read. Nothing above that could fail, or call a
+   * model, may be evaluated for a row that the view leaves out.
+   */
+  record Barrier(Rel input) implements Unary {}
+
   /** As {@link dev.lanternfish.plan.RowIds}. */
   record Numbered(Rel input, Variable id) implements Unary {}
 

@@ -67,6 +67,11 @@ public record Deferred(Rel rel, Map<Variable, Term> values, List<Term> predicate
     return new Deferred(Rels.filter(rel, predicates), values, List.of());
   }
 
+  /** Does here all that was deferred. */
+  public Rel completed() {
+    return filtered().defining(_ -> true).rel;
+  }
+
   /** Computes these terms here, for the rows that pass the predicates. */
   public Deferred computing(List<Assignment> assignments) {
     return assignments.isEmpty()

@@ -26,6 +26,16 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
       return Optional.empty();
     }
     List<Term> sides = (nullsEqual ? Logic.not(test) : test).arguments();
+    if (Set.copyOf(Terms.types(sides)).equals(Set.of(SqlType.REAL, SqlType.DOUBLE))) {
+      sides =
+          sides.stream()
+              .map(
+                  side ->
+                      side.type().equals(SqlType.DOUBLE)
+                          ? side
+                          : new Term.Special(Expr.Form.CAST, List.of(side), SqlType.DOUBLE))
+              .toList();
+    }
     return hashAlike(sides.get(0).type(), sides.get(1).type()) && !Terms.callsVolatileFunction(test)
         ? Optional.of(new Equality(sides.get(0), sides.get(1), nullsEqual))
         : Optional.empty();

@@ -17,8 +17,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Walks and questions about relations. */
 public final class Rels {
@@ -191,9 +193,38 @@ public final class Rels {
     return Terms.hasCalls(join.condition()) || hasCalls(join.right());
   }
 
+  /** Whether some values of the outer variables might raise an error in a node. */
+  public static boolean mayFailFor(Rel rel, Set<Variable> outer) {
+    Set<Variable> tainted = new HashSet<>(outer);
+    for (Rel node : nodes(rel).reversed()) {
+      List<Term> exposed = terms(node).stream().filter(term -> Terms.uses(term, tainted)).toList();
+      if (!exposed.isEmpty()) {
+        if (node instanceof Rel.Generate
+            || node instanceof Rel.Shared
+            || exposed.stream().anyMatch(term -> mayFailOn(term, tainted))) {
+          return true;
+        }
+        tainted.addAll(defined(node));
+      }
+    }
+    return false;
+  }
+
+  /** A model call fails only when it is made, which its own guard sees to. */
+  private static boolean mayFailOn(Term term, Set<Variable> variables) {
+    boolean safe =
+        term instanceof Term.ModelAnswer
+            || term instanceof Term.ModelError
+            || Terms.isSafeOperation(term);
+    return safe
+        ? term.arguments().stream().anyMatch(argument -> mayFailOn(argument, variables))
+        : Terms.uses(term, variables);
+  }
+
   /** Whether it has a term that needs its guard, or a scalar subquery that may find two rows. */
   public static boolean needsItsGuard(Rel rel) {
     return anyTerm(rel, Terms::needsItsGuard)
+        || mayFailFor(rel, free(rel))
         || nodes(rel).stream()
             .anyMatch(node -> node instanceof Rel.Join join && join.kind() == JoinKind.SINGLE);
   }
@@ -220,9 +251,29 @@ public final class Rels {
     };
   }
 
+  /** The positions of the columns that a step may read from the round before. */
+  public static Set<Integer> fedBack(Rel.Recursive recursive, Rel step) {
+    Set<Integer> positions = new TreeSet<>();
+    for (Rel node : allNodes(step)) {
+      if (node instanceof Rel.LastRound last && last.round().equals(recursive.round())) {
+        positions.addAll(last.positions());
+      } else if (node instanceof Rel.Shared shared
+          && shared.arguments().contains(recursive.round())) {
+        IntStream.range(0, recursive.variables().size()).forEach(positions::add);
+      }
+    }
+    return positions;
+  }
+
   public static boolean keepsOrder(Rel rel) {
     return switch (rel) {
-      case Rel.Compute _, Rel.Filter _, Rel.Generate _, Rel.Limit _, Rel.Numbered _, Rel.Calls _ ->
+      case Rel.Compute _,
+          Rel.Filter _,
+          Rel.Generate _,
+          Rel.Limit _,
+          Rel.Numbered _,
+          Rel.Barrier _,
+          Rel.Calls _ ->
           true;
       default -> false;
     };
@@ -254,7 +305,7 @@ public final class Rels {
       case Rel.Limit limit -> limit.count() <= 1;
       case Rel.Filter filter -> hasAtMostOneRow(filter.input());
       case Rel.Compute compute -> hasAtMostOneRow(compute.input());
-      case Rel.Sort sort -> hasAtMostOneRow(sort.input());
+      case Rel.Sort _, Rel.Barrier _ -> hasAtMostOneRow(((Rel.Unary) rel).input());
       case Rel.Shared shared -> hasAtMostOneRow(shared.query().rel());
       default -> hasExactlyOneRow(rel);
     };

@@ -10,6 +10,9 @@ import java.util.Set;
 
 /** Writes and recognises "the first few rows of each partition". */
 public final class RowNumbers {
+  /** The window functions that give tied rows one value. */
+  public static final Set<String> RANKS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+
   private static final String FUNCTION = "row_number";
 
   private RowNumbers() {}

@@ -74,6 +74,7 @@ public final class Sharing {
               Rel.Join _,
               Rel.Sort _,
               Rel.Expand _,
+              Rel.Barrier _,
               Rel.Generate _,
               Rel.Calls _ ->
               true;
@@ -100,7 +101,7 @@ public final class Sharing {
   }
 
   private static boolean isSameForTies(Rel.WindowValue call) {
-    return Set.of("rank", "dense_rank", "percent_rank", "cume_dist").contains(call.function())
+    return RowNumbers.RANKS.contains(call.function())
         || (Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
             && call.frame().unit() != Window.Unit.ROWS
             && ignoresOrder(call.function(), call.arguments()));
@@ -133,7 +134,7 @@ public final class Sharing {
 
   private static Rel hold(Rel rel) {
     Deferred rows = withoutCalls(rel).readyToRepeat();
-    Rel read = rows.over(read(rows.rel())).filtered().defining(_ -> true).rel();
+    Rel read = rows.over(read(rows.rel())).completed();
     return Rels.order(rel).isEmpty() ? read : new Rel.Sort(read, Rels.order(rel));
   }
 

@@ -31,6 +31,17 @@ public final class Terms {
   private static final Set<String> FAIL_ON_SOME_VALUES =
       Set.of(RAISE_ERROR, "sqrt", "ln", "log", "log10");
 
+  private static final Set<String> NEVER_FAIL =
+      Set.of("= any", "<> all", "lower", "upper", "starts_with");
+  private static final List<SqlType> WIDER_NUMBERS =
+      List.of(
+          SqlType.SMALLINT,
+          SqlType.INTEGER,
+          SqlType.BIGINT,
+          SqlType.NUMERIC,
+          SqlType.REAL,
+          SqlType.DOUBLE);
+
   private Terms() {}
 
   public static Term nullOf(SqlType type) {
@@ -169,6 +180,34 @@ public final class Terms {
                       && !Equality.isText(special.type());
               default -> false;
             });
+  }
+
+  /**
+   * Whether a term is sure to raise no error, and so tells nothing about the rows that it drops.
+   */
+  public static boolean cannotFail(Term term) {
+    return isSafeOperation(term) && term.arguments().stream().allMatch(Terms::cannotFail);
+  }
+
+  static boolean isSafeOperation(Term term) {
+    return switch (term) {
+      case Variable _, Term.Literal _ -> true;
+      case Term.Call call ->
+          Equality.COMPARISONS.contains(call.function()) || NEVER_FAIL.contains(call.function());
+      case Term.Special special ->
+          switch (special.form()) {
+            case AND, OR, NOT, IS_NULL, IS_DISTINCT_FROM, IN, CASE, COALESCE -> true;
+            case CAST -> isWidening(special.arguments().getFirst().type(), special.type());
+            case ASSIGN, ARRAY -> false;
+          };
+      case Term.ModelAnswer _, Term.ModelError _, Term.Subquery _ -> false;
+    };
+  }
+
+  private static boolean isWidening(SqlType from, SqlType to) {
+    int rank = WIDER_NUMBERS.indexOf(from);
+    return (rank >= 0 && rank < WIDER_NUMBERS.indexOf(to) && !from.equals(SqlType.NUMERIC))
+        || to.equals(SqlType.TEXT);
   }
 
   /** The term as an expression over a row that has these columns. */

@@ -29,7 +29,7 @@ public final class DeferCalls {
   public static Rel apply(Rel rel, boolean readInPart, Estimator estimator) {
     Deferred deferred =
         new DeferCalls(estimator).defer(rel, readInPart ? Demand.READ_IN_PART : Demand.ALL);
-    UnaryOperator<Rel> finish = rows -> deferred.over(rows).filtered().defining(_ -> true).rel();
+    UnaryOperator<Rel> finish = rows -> deferred.over(rows).completed();
     return readInPart ? finish.apply(deferred.rel()) : belowFinalSort(deferred.rel(), finish);
   }
 
@@ -46,8 +46,11 @@ public final class DeferCalls {
   private Deferred defer(Rel rel, Demand demand) {
     return switch (rel) {
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ -> Deferred.of(rel);
-      case Rel.Recursive _ ->
-          Deferred.of(Rels.mapInputs(rel, input -> apply(input, false, estimator)));
+      case Rel.Recursive recursive ->
+          DeferThroughUnion.apply(
+              recursive,
+              defer(recursive.start().rel(), Demand.ALL),
+              defer(recursive.step().rel(), Demand.ALL));
       case Rel.Join join ->
           new SearchTogether(side -> defer(side, demand.shared()), estimator)
               .apply(join, demand)

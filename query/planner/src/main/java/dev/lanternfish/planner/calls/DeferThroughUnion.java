@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.calls;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Query;
@@ -8,14 +9,19 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Deferred;
 import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Defers the calls of the branches of a UNION ALL. Each row gets its branch's number and the
@@ -36,6 +42,49 @@ final class DeferThroughUnion {
             .mapToObj(i -> inputs.get(i).readyFor(union.branches().get(i).outputs()))
             .toList();
     return new DeferThroughUnion(branches.size()).defer(union, branches);
+  }
+
+  /** A recursion is the union of its start and its rounds, but needs some columns to go on. */
+  static Deferred apply(Rel.Recursive recursive, Deferred start, Deferred step) {
+    List<Variable> variables = recursive.variables();
+    Set<Integer> fedBack = Rels.fedBack(recursive, step.rel());
+    List<Query> branches = List.of(recursive.start(), recursive.step());
+    if (recursive.distinct() || fedBack.size() == variables.size()) {
+      Iterator<Deferred> inputs = List.of(start, step).iterator();
+      return Deferred.of(Rels.mapInputs(recursive, _ -> inputs.next().completed()));
+    }
+    BiFunction<Query, Deferred, Deferred> ready =
+        (branch, rows) -> {
+          Set<Variable> needed =
+              Terms.variables(fedBack.stream().map(branch.outputs()::get).toList());
+          return rows.filtered().defining(value -> needed.contains(value.variable()));
+        };
+    Deferred deferred =
+        apply(
+            new Rel.SetOperation(Rel.SetKind.UNION_ALL, branches, variables),
+            Streams.zip(branches.stream(), Stream.of(start, step), ready).toList());
+    Rel.SetOperation union = (Rel.SetOperation) deferred.rel();
+    Query next = union.branches().getLast();
+    Rel repositioned =
+        Rels.rewrite(
+            next.rel(),
+            node ->
+                node instanceof Rel.LastRound last && last.round().equals(recursive.round())
+                    ? new Rel.LastRound(
+                        last.round(),
+                        last.variables(),
+                        last.positions().stream()
+                            .map(variables::get)
+                            .map(union.variables()::indexOf)
+                            .toList())
+                    : node);
+    return deferred.over(
+        new Rel.Recursive(
+            union.branches().getFirst(),
+            new Query(repositioned, next.outputs()),
+            union.variables(),
+            recursive.round(),
+            false));
   }
 
   private Deferred defer(Rel.SetOperation union, List<Deferred> branches) {

@@ -79,6 +79,13 @@ public final class PaceCalls {
           inOrder(sort.input(), sort.orderBy(), pace).map(sorted -> new Paced(sorted, List.of()));
       case Rel.Filter filter ->
           pace(filter.input(), order, Pace.AHEAD).map(input -> input.under(filter));
+      case Rel.Barrier barrier
+          when order.stream().map(Ordering::value).allMatch(Terms::cannotFail) ->
+          pace(barrier.input(), order, pace).map(input -> input.under(barrier));
+      case Rel.Numbered numbered ->
+          knownIn(numbered.input(), order)
+              .flatMap(known -> pace(numbered.input(), known, pace))
+              .map(input -> input.under(numbered));
       case Rel.Compute compute -> {
         List<Ordering> lowered = substitute(order, compute.assignments());
         yield pace(compute.input(), lowered, pace)

@@ -125,7 +125,7 @@ public final class SkipDroppedGroups {
 
     for (int i = path.size() - 2; i >= 0; i--) {
       Rel node = over(i, rows);
-      if (node instanceof Rel.Compute || node instanceof Rel.Sort) {
+      if (node instanceof Rel.Compute || node instanceof Rel.Sort || node instanceof Rel.Barrier) {
         rows = node;
       } else if (node instanceof Rel.Filter filter) {
         List<Term> cheap = cheapConjuncts(filter);

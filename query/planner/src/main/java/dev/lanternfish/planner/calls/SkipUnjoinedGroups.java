@@ -151,6 +151,7 @@ public final class SkipUnjoinedGroups {
               keys.stream()
                   .filter(key -> window.partitionBy().containsAll(Terms.variables(key.left())))
                   .toList();
+          case Rel.Barrier _ -> keys.stream().filter(key -> Terms.cannotFail(key.left())).toList();
           default -> keys;
         });
   }

@@ -2,8 +2,10 @@ package dev.lanternfish.planner.cost;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
@@ -13,6 +15,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
@@ -93,6 +96,10 @@ public final class Estimator {
             .map(tally -> read.withRows(tally.rows()))
             .orElseGet(() -> filtered(read, filter.condition()));
       }
+      case Rel.Filter(Rel.Join join, Term condition)
+          when keepsUnmatched(join, condition)
+              && unmatchedShare(join).orElse(null) instanceof Double share ->
+          of(join).withRows(of(join.left()).rows() * share);
       case Rel.Filter filter -> filtered(of(filter.input()), filter.condition());
       case Rel.Compute compute -> assigned(of(compute.input()), compute.assignments());
       case Rel.Aggregate aggregate -> ofAggregate(aggregate);
@@ -115,6 +122,7 @@ public final class Estimator {
       }
       case Rel.Sort sort -> of(sort.input());
       case Rel.Numbered numbered -> of(numbered.input());
+      case Rel.Barrier barrier -> ofView(barrier.input());
       case Rel.Shared shared ->
           renamed(of(shared.query().rel()), shared.columns(), shared.variables());
       case Rel.LastRound _ -> new Estimate(GENERATED_ROWS, Map.of());
@@ -179,6 +187,17 @@ public final class Estimator {
         column.min(),
         column.max(),
         column.shares());
+  }
+
+  /** A sample of one of a view's tables would count rows that the view as a whole leaves out. */
+  private Estimate ofView(Rel rows) {
+    if (sampler == null) {
+      return of(rows);
+    }
+    Estimate blind = new Estimator(source).of(rows);
+    return tally(rows, Logic.TRUE, List.of())
+        .map(tally -> blind.withRows(tally.rows()))
+        .orElse(blind);
   }
 
   private static Estimate renamed(Estimate input, List<Variable> columns, List<Variable> names) {
@@ -255,11 +274,50 @@ public final class Estimator {
           case FULL -> Math.max(pairs, Math.max(left.rows(), right.rows()));
           case SINGLE, MARK -> left.rows();
           case SEMI -> Math.min(pairs, left.rows());
-          case ANTI -> left.rows() * Math.max(1 - matchesPerRow, 0.5);
+          case ANTI -> left.rows() * unmatchedShare(join).orElse(Math.max(1 - matchesPerRow, 0.5));
           case RIGHT_SEMI, RIGHT_ANTI, IN_MARK ->
               throw new IllegalStateException("a physical join in a relation");
         };
     return (join.kind().putsOutPairs() ? left.with(right.columns()) : left).withRows(rows);
+  }
+
+  /** Whether this is NOT IN, or a left join that is tested for NULL on the right. */
+  private static boolean keepsUnmatched(Rel.Join join, Term condition) {
+    return Logic.not(condition).equals(join.mark())
+        || (join.kind() == JoinKind.LEFT
+            && Logic.is(condition, Expr.Form.IS_NULL)
+            && Rels.variables(join.right()).containsAll(Terms.variables(condition)));
+  }
+
+  /**
+   * The share of a join's left rows that have no partner, if this estimator takes samples. A plan
+   * must not count on it, since a small error in the matches is a large one in the rest.
+   */
+  private Optional<Double> unmatchedShare(Rel.Join join) {
+    List<Term> conjuncts = Logic.conjuncts(join.condition());
+    List<Equality> keys =
+        conjuncts.stream()
+            .flatMap(
+                one ->
+                    Equality.between(one, Rels.variables(join.left()), Rels.variables(join.right()))
+                        .stream())
+            .toList();
+    if (sampler == null || keys.isEmpty() || keys.size() < conjuncts.size()) {
+      return Optional.empty();
+    }
+    List<Term> leftKeys = keys.stream().map(Equality::left).toList();
+    List<Term> rightKeys = keys.stream().map(Equality::right).toList();
+    Optional<Double> counted =
+        tally(join.right(), Logic.TRUE, rightKeys)
+            .filter(all -> all.weight() <= 1)
+            .flatMap(
+                all -> tally(join.left(), Logic.TRUE, leftKeys).map(some -> some.shareNotIn(all)));
+    // Otherwise the right keys are taken to be an even draw from those of the left table.
+    double domain = Selectivity.combinations(leftKeys.stream().map(of(join.left())::of).toList());
+    return counted.or(
+        () ->
+            Optional.of(Math.max(0, 1 - of(join.right()).distinct(rightKeys) / domain))
+                .filter(share -> share > 0));
   }
 
   private Estimate ofUnion(Rel.SetOperation union) {

@@ -31,6 +31,11 @@ public record Sampler(StatisticsSource source, StatementContext context) {
    * @param values a hash of each one's values
    */
   public record Tally(double weight, Multiset<Integer> values, double bytesPerRow) {
+    double shareNotIn(Tally other) {
+      return (double) values.stream().filter(value -> !other.values.contains(value)).count()
+          / Math.max(1, values.size());
+    }
+
     /** A sample that found nothing may just have missed it. */
     public double rows() {
       return values.isEmpty() ? (weight - 1) / 2 : values.size() * weight;
@@ -58,6 +63,9 @@ public record Sampler(StatisticsSource source, StatementContext context) {
   public Optional<Tally> tally(Rel rel, Term condition, List<Term> values) {
     return switch (rel) {
       case Rel.Sort sort -> tally(sort.input(), condition, values);
+      case Rel.Barrier barrier
+          when Terms.cannotFail(condition) && values.stream().allMatch(Terms::cannotFail) ->
+          tally(barrier.input(), condition, values);
       case Rel.Filter filter ->
           tally(filter.input(), Logic.and(List.of(filter.condition(), condition)), values);
       case Rel.Compute compute when Rels.terms(compute).stream().allMatch(Terms::canInline) -> {

@@ -139,7 +139,7 @@ public final class Selectivity {
     return others.isEmpty() ? ofKeys : ofKeys * of(Logic.and(others), left.with(right.columns()));
   }
 
-  private static double combinations(List<Estimate.Values> keys) {
+  static double combinations(List<Estimate.Values> keys) {
     double product =
         keys.stream().mapToDouble(Estimate.Values::distinct).reduce(1, (a, b) -> a * b);
     return Math.max(

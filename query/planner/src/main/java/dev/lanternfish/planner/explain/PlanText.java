@@ -17,7 +17,11 @@ public final class PlanText {
   private final Annotations annotations;
   private final NodeText nodes;
 
-  public PlanText(DistributedPlan plan, Annotations annotations, ZoneId zone) {
+  /** False if the figures would count rows that a view hides from the user. */
+  private final boolean showsRows;
+
+  public PlanText(DistributedPlan plan, Annotations annotations, ZoneId zone, boolean showsRows) {
+    this.showsRows = showsRows;
     this.plan = plan;
     this.annotations = annotations;
     this.nodes = new NodeText(annotations, zone);
@@ -39,6 +43,9 @@ public final class PlanText {
     }
     List<String> lines = new ArrayList<>();
     print(plan.root().root(), "", actual, new ArrayList<>(), lines);
+    if (!showsRows) {
+      lines.add("No row counts are shown, since a view hides rows from you.");
+    }
     return lines;
   }
 
@@ -74,7 +81,7 @@ public final class PlanText {
       }
       return;
     }
-    lines.add(indent + text.getFirst() + rows);
+    lines.add(indent + text.getFirst() + (showsRows ? rows : ""));
     text.stream().skip(1).forEach(detail -> lines.add(deeper + "| " + detail));
     node.inputs().forEach(input -> print(input, deeper, actual, shared, lines));
   }

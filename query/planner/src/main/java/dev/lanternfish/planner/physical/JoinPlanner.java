@@ -28,10 +28,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Picks a join's keys, which side is held in memory, and how the two sides meet. */
-record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
-  /** Below this, an exchange's fixed cost outweighs the bytes. */
-  private static final double TRIVIAL_BYTES = 1 << 16;
+/**
+ * Picks a join's keys, which side is held in memory, and how the two sides meet.
+ *
+ * @param trivialBytes below this, an exchange's fixed cost outweighs the bytes
+ */
+record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double trivialBytes) {
 
   private record Side(Flow flow, List<Variable> keys, double bytes) {
     Side in(Flow moved) {
@@ -63,7 +65,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
     boolean swap =
         swapped != null
             && left.bytes < right.bytes
-            && (kind == JoinKind.INNER || (!keys.isEmpty() && right.bytes > TRIVIAL_BYTES));
+            && (kind == JoinKind.INNER || (!keys.isEmpty() && right.bytes > trivialBytes));
     List<Boolean> nullsEqual = keys.stream().map(Equality::nullsEqual).toList();
     if (leftFlow.node().isPaced()) {
       return build(kind, inOneTask(left, right), nullsEqual, residual, join);
@@ -105,7 +107,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers) {
         !EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI)
             .contains(kind);
     boolean small =
-        build.bytes <= TRIVIAL_BYTES
+        build.bytes <= trivialBytes
             || (build.bytes <= Estimate.MAX_HELD_BYTES
                 && build.bytes * (workers - 1) <= probe.bytes
                 && hashedKeys(probe).isEmpty());

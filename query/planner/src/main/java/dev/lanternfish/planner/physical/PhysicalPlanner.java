@@ -44,11 +44,14 @@ import org.jspecify.annotations.Nullable;
  * Plans each relation where its rows already are, and adds an exchange only where a node needs one.
  */
 public final class PhysicalPlanner {
-  /** Up to this many rows, the coordinator is done before workers could be started. */
-  private static final double COORDINATOR_ROWS = 10_000;
+
+  private static final double SHORT_LIST_ROWS = 100;
 
   /** A longer top-k is a sort, which can spill. */
   private static final long MAX_TOP_K = 10_000;
+
+  /** Up to this many rows, the coordinator is done before workers could be started. */
+  private final long smallRows;
 
   private final Estimator estimator;
   private final Annotations annotations;
@@ -63,11 +66,13 @@ public final class PhysicalPlanner {
   /** That of the recursion whose step is being planned. */
   private @Nullable Rounds rounds;
 
-  public PhysicalPlanner(Estimator estimator, int workers, boolean job, Annotations annotations) {
+  public PhysicalPlanner(
+      Estimator estimator, int workers, boolean job, long smallRows, Annotations annotations) {
+    this.smallRows = smallRows;
     this.estimator = estimator;
     this.annotations = annotations;
     this.flows = new FlowBuilder(annotations);
-    this.joins = new JoinPlanner(flows, estimator, workers);
+    this.joins = new JoinPlanner(flows, estimator, workers, smallRows * (double) Long.BYTES);
     this.aggregates = new AggregatePlanner(flows);
     this.callPlanner = new CallPlanner(flows);
     this.callInputs = new CallInputs(flows, estimator, workers, job);
@@ -87,7 +92,7 @@ public final class PhysicalPlanner {
             plan(rel, Set.copyOf(outputs), readInPart),
             outputs.stream().map(output -> new Assignment(output, output)).toList());
     if (target != null) {
-      Flow rows = spreadIfLarge(result, rel, COORDINATOR_ROWS * 100);
+      Flow rows = spreadIfLarge(result, rel, smallRows * 100.0);
       result =
           flows.then(
               rows,
@@ -164,13 +169,23 @@ public final class PhysicalPlanner {
           limit(
               flows.gather(input.isDistributed() ? first(input, limit.rowsRead()) : input), limit);
       case Rel.Generate generate -> generate(generate, input);
+      case Rel.Barrier _ -> input;
       case Rel.Numbered numbered ->
           flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
+      case Rel.Calls calls when isShortList(calls.input()) && !input.isDistributed() ->
+          callPlanner.calls(calls, input.withOrder(true));
       case Rel.Calls calls ->
           readInPart || calls.isStopped() || rounds != null
               ? callPlanner.calls(calls, flows.gather(input))
               : callInputs.calls(calls, input, callPlanner);
     };
+  }
+
+  /** Answers about a few listed values leave in the list's order. */
+  private boolean isShortList(Rel rel) {
+    return estimator.of(rel).rows() <= SHORT_LIST_ROWS
+        && Rels.nodes(rel).stream()
+            .allMatch(node -> node instanceof Rel.Rows || Rels.keepsOrder(node));
   }
 
   private Flow scan(Rel.Scan scan, Term condition) {
@@ -186,7 +201,7 @@ public final class PhysicalPlanner {
         switch (scan.source()) {
           case ScanSource.Coordinator _ -> true;
           // Rows wait a long time for calls, and it is the workers that have the memory for that.
-          case ScanSource.Table _ -> rows <= COORDINATOR_ROWS && !makesCalls;
+          case ScanSource.Table _ -> rows <= smallRows && !makesCalls;
           case ScanSource.Files _ -> false;
         };
     return flows.start(

@@ -63,7 +63,10 @@ public final class ExpandWith {
   /** Otherwise the variables would double with each query that joins the one before to itself. */
   private static Rel withoutUnread(Rel rel, List<Variable> columns) {
     Set<Variable> used = new HashSet<>(columns);
-    Rels.allNodes(rel).forEach(node -> used.addAll(Terms.variables(Rels.terms(node))));
+    for (Rel node : Rels.allNodes(rel)) {
+      used.addAll(Terms.variables(Rels.terms(node)));
+      Rels.subqueries(node).forEach(subquery -> used.addAll(Terms.variables(subquery.value())));
+    }
     return SharedQueries.mapReaders(rel, reader -> PruneUnused.apply(reader, used));
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spells out what PostgreSQL does around aggregates and window functions: FILTER comes before the
- * arguments, a sorted subquery is read in its order, and an empty grouping set always has its row.
+ * arguments, and an empty grouping set always has its row.
  */
 public final class LowerAggregates {
   private LowerAggregates() {}
@@ -33,9 +32,7 @@ public final class LowerAggregates {
                       new Rel.Aggregate(
                           aggregate.input(),
                           aggregate.keys(),
-                          aggregate.calls().stream()
-                              .map(call -> lower(call, aggregate.input()))
-                              .toList()));
+                          aggregate.calls().stream().map(call -> lower(call)).toList()));
               case Rel.Window window -> lower(window);
               default -> node;
             });
@@ -55,12 +52,11 @@ public final class LowerAggregates {
             .toList());
   }
 
-  private static Rel.AggregateValue lower(Rel.AggregateValue call, Rel input) {
-    boolean takesInputOrder =
-        call.orderBy().isEmpty() && !call.distinct() && call.function().endsWith("_agg");
+  private static Rel.AggregateValue lower(Rel.AggregateValue call) {
     List<Ordering> orderBy =
-        (takesInputOrder ? Rels.order(input) : call.orderBy())
-            .stream().map(key -> key.withValue(guarded(key.value(), call.filter()))).toList();
+        call.orderBy().stream()
+            .map(key -> key.withValue(guarded(key.value(), call.filter())))
+            .toList();
     return new Rel.AggregateValue(
         call.variable(),
         call.function(),
@@ -71,9 +67,7 @@ public final class LowerAggregates {
   }
 
   private static Rel lower(Rel.Window window) {
-    boolean takesInputOrder =
-        window.orderBy().isEmpty()
-            && window.calls().stream().allMatch(call -> Functions.goesByPosition(call.function()));
+
     List<Rel.WindowValue> calls =
         window.calls().stream()
             .map(
@@ -85,11 +79,7 @@ public final class LowerAggregates {
                         call.filter(),
                         call.frame()))
             .toList();
-    return new Rel.Window(
-        window.input(),
-        window.partitionBy(),
-        takesInputOrder ? Rels.order(window.input()) : window.orderBy(),
-        calls);
+    return new Rel.Window(window.input(), window.partitionBy(), window.orderBy(), calls);
   }
 
   private static List<Term> guarded(List<Term> arguments, @Nullable Term filter) {

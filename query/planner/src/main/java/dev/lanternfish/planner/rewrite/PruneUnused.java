@@ -110,19 +110,11 @@ public final class PruneUnused {
     Set<Integer> kept = new TreeSet<>(kept(recursive.variables(), needed));
     boolean grew = true;
     while (grew) {
-      grew = false;
       Rel step =
           apply(
               recursive.step().rel(),
               Terms.variables(pick(recursive.step().outputs(), List.copyOf(kept))));
-      for (Rel node : Rels.allNodes(step)) {
-        if (node instanceof Rel.LastRound last && last.round().equals(recursive.round())) {
-          grew |= kept.addAll(last.positions());
-        } else if (node instanceof Rel.Shared shared
-            && shared.arguments().contains(recursive.round())) {
-          return recursive;
-        }
-      }
+      grew = kept.addAll(Rels.fedBack(recursive, step));
     }
     UnaryOperator<Query> blank =
         query ->

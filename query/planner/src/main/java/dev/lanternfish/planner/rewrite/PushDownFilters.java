@@ -66,6 +66,7 @@ public final class PushDownFilters {
                       && Equality.isSameForEquals(conjunct));
       case Rel.Limit _, Rel.FirstPassing _ ->
           through((Rel.Unary) rel, conjuncts, List.of(), _ -> false);
+      case Rel.Barrier barrier -> through(barrier, conjuncts, List.of(), Terms::cannotFail);
       case Rel.Unary unary -> through(unary, conjuncts, List.of(), _ -> true);
       case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _, Rel.Recursive _ ->
           Rels.filter(Rels.mapInputs(rel, PushDownFilters::apply), conjuncts);

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.subquery;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -105,11 +108,11 @@ public final class SubqueriesToJoins {
       if (early.isPresent()) {
         input = early.get();
       } else if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
-        joinAny(JoinKind.SEMI, any, null, List.of());
+        joinAny(JoinKind.SEMI, own(any, Map.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any
           && any.kind() == Term.Subquery.Kind.ANY
           && Logic.isTwoValued(any.value())) {
-        joinAny(JoinKind.ANTI, any, null, List.of());
+        joinAny(JoinKind.ANTI, own(any, Map.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
         notIn(any);
       } else {
@@ -162,7 +165,11 @@ public final class SubqueriesToJoins {
         new ArrayList<>(any.value().arguments().stream().map(Logic::isNull).toList());
     tests.add(any.value());
     for (Term test : tests) {
-      joinAny(JoinKind.ANTI, new Term.Subquery(any.kind(), any.query(), test), null, List.of());
+      joinAny(
+          JoinKind.ANTI,
+          own(new Term.Subquery(any.kind(), any.query(), test), Map.of()),
+          null,
+          List.of());
     }
   }
 
@@ -180,44 +187,79 @@ public final class SubqueriesToJoins {
     // The guard spares rows that do not need the subquery its calls and its errors.
     boolean canFail =
         subquery.kind() == Term.Subquery.Kind.SCALAR && !Rels.hasAtMostOneRow(subquery.query());
+    Rel whole = new Rel.Filter(subquery.query(), subquery.value());
+    boolean failsOnValues =
+        Rels.anyTerm(whole, Terms::needsItsGuard) && Rels.mayFailFor(whole, Rels.free(whole));
     List<Term> guard =
-        canFail || Terms.hasCalls(subquery)
+        canFail || failsOnValues || Terms.hasCalls(subquery)
             ? fullGuard.stream().filter(condition -> !Terms.isVolatile(condition)).toList()
             : List.of();
+    Map<Variable, Variable> shielded = shield(subquery, fullGuard);
+    Query query = own(subquery, shielded);
     Term value =
         switch (subquery.kind()) {
-          case SCALAR -> scalar(own(subquery), guard);
-          case ARRAY -> array(own(subquery), guard);
+          case SCALAR -> scalar(query, guard);
+          case ARRAY -> array(query, guard);
           case ANY -> {
             Variable mark = new Variable("matches", SqlType.BOOLEAN);
-            joinAny(JoinKind.MARK, subquery, mark, guard);
+            joinAny(JoinKind.MARK, query, mark, guard);
             yield mark;
           }
         };
-    if (guard.isEmpty()) {
+    if (guard.isEmpty() && shielded.isEmpty()) {
       replaced.put(subquery, value);
     }
     return value;
   }
 
-  /** The subquery with variables of its own, since one term may stand in several places. */
-  private Query own(Term.Subquery subquery) {
-    Term value = subquery.value();
-    Rel rel = subquery.query();
-    if (Terms.hasSubquery(value)) {
-      // A subquery of the value belongs to this one's rows if it uses them, and else to the outer
-      // rows.
-      boolean inner =
-          Terms.anyPart(
-              value,
-              part ->
-                  part instanceof Term.Subquery
-                      && Terms.uses(part, Rels.variables(subquery.query())));
-      SubqueriesToJoins owner = inner ? new SubqueriesToJoins(rel) : this;
-      value = owner.replaceAll(value, Lazy.Wanted.VALUE);
-      rel = inner ? owner.input : rel;
+  /**
+   * If the outer values may make a subquery fail, gives it others that are NULL in the rows that do
+   * not need it. That holds however the join is then planned.
+   */
+  private Map<Variable, Variable> shield(Term.Subquery subquery, List<Term> guard) {
+    Set<Variable> outer = Terms.variables(subquery);
+    Term needed =
+        Logic.and(
+            guard.stream().filter(one -> !Terms.isVolatile(one) && !Terms.hasCalls(one)).toList());
+    if (needed.equals(Logic.TRUE)
+        || !Rels.mayFailFor(new Rel.Filter(subquery.query(), subquery.value()), outer)) {
+      return Map.of();
     }
-    Map<Variable, Variable> renamed = new HashMap<>();
+    Map<Variable, Variable> shielded = Maps.toMap(outer, Variable::fresh);
+    input =
+        Rels.compute(
+            input,
+            outer.stream()
+                .map(
+                    one ->
+                        new Assignment(requireNonNull(shielded.get(one)), Logic.when(needed, one)))
+                .toList());
+    return shielded;
+  }
+
+  /**
+   * The subquery with variables of its own, since one term may stand in several places.
+   *
+   * @param outer what is to stand for some of the outer variables
+   */
+  private Query own(Term.Subquery subquery, Map<Variable, Variable> outer) {
+    // A subquery of the value belongs to this one's rows if it or its guard uses them, and else to
+    // the outer rows.
+    SubqueriesToJoins inner = new SubqueriesToJoins(subquery.query());
+    Term value =
+        new Lazy(
+                Term.Subquery.class::isInstance,
+                (part, guard) -> {
+                  Set<Variable> own = Rels.variables(inner.input);
+                  boolean isInner =
+                      Terms.uses(part, own) || guard.stream().anyMatch(one -> Terms.uses(one, own));
+                  return (isInner ? inner : this).replace((Term.Subquery) part, guard);
+                })
+            .walk(subquery.value(), Lazy.Wanted.VALUE);
+    List<Ordering> order = Rels.order(subquery.query());
+    Rel rel =
+        Rels.order(inner.input).equals(order) ? inner.input : new Rel.Sort(inner.input, order);
+    Map<Variable, Variable> renamed = new HashMap<>(outer);
     rel = Rels.copy(rel, renamed);
     value = Terms.substitute(value, renamed);
     // What the select list computes can wait until after the join, when fewer rows are left.
@@ -290,9 +332,7 @@ public final class SubqueriesToJoins {
     return Logic.coalesce(array, new Term.Literal(array.type(), List.of()));
   }
 
-  private void joinAny(
-      JoinKind kind, Term.Subquery subquery, @Nullable Variable mark, List<Term> guard) {
-    Query query = own(subquery);
+  private void joinAny(JoinKind kind, Query query, @Nullable Variable mark, List<Term> guard) {
     Term test = query.outputs().getFirst();
     boolean oneRowDecides = test.equals(Logic.TRUE) && Rels.free(query.rel()).isEmpty();
     List<Term> condition = Stream.concat(guard.stream(), Stream.of(test)).toList();

@@ -26,6 +26,7 @@ final class Findings {
   private int deepest;
   private long terms;
   private int sources;
+  private int hiddenSources;
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
@@ -67,6 +68,15 @@ final class Findings {
 
   void countSource() {
     StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
+  }
+
+  /** Notes that a view reads a table or files that the user may not be able to. */
+  void noteHiddenSource() {
+    hiddenSources++;
+  }
+
+  int hiddenSources() {
+    return hiddenSources;
   }
 
   void noteArrayExpansion() {

@@ -153,6 +153,9 @@ final class FunctionTableBinder {
           SqlState.UNDEFINED_FUNCTION,
           call.name() + " takes one path, and then options as name => value");
     }
+    if (scope.environment().stored()) {
+      scope.findings().noteHiddenSource();
+    }
     String path = text(call.arguments().getFirst(), "the path of " + call.name());
     Map<String, String> options = new LinkedHashMap<>();
     call.named().forEach((name, value) -> options.put(name, text(value, "option " + name)));

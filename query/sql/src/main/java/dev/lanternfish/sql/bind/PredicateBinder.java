@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -11,6 +12,7 @@ import dev.lanternfish.expr.Signature;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -113,13 +115,20 @@ final class PredicateBinder {
   /** Constants share one type and one lookup. Any other candidate is compared on its own. */
   Term inList(Expression.InList in) {
     List<Term> operand = row(in.operand());
-    List<List<Term>> candidates = in.candidates().stream().map(this::row).toList();
-    Predicate<List<Term>> isConstant =
-        candidate ->
-            operand.size() == 1
-                && candidate.size() == 1
-                && Terms.inputs(candidate.getFirst())
-                    .noneMatch(scope.findings().columnsRead()::contains);
+    List<List<Term>> candidates = new ArrayList<>();
+    // As in PostgreSQL, an outer query's column counts as a constant.
+    Set<List<Term>> constants = Sets.newIdentityHashSet();
+    for (Expression written : in.candidates()) {
+      int readsBefore = scope.level().localReferences();
+      List<Term> candidate = row(written);
+      candidates.add(candidate);
+      if (operand.size() == 1
+          && candidate.size() == 1
+          && scope.level().localReferences() == readsBefore) {
+        constants.add(candidate);
+      }
+    }
+    Predicate<List<Term>> isConstant = constants::contains;
     Optional<Term> lookup =
         lookup(
             operand.getFirst(),

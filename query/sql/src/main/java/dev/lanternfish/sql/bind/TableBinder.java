@@ -51,6 +51,11 @@ final class TableBinder {
           case Relation.Table stored -> scan(stored);
           case Relation.View view -> expand(view, environment);
         };
+    if (environment.stored()
+        && relation instanceof Relation.Table stored
+        && !environment.catalog().isOpenToUser(stored)) {
+      environment.findings().noteHiddenSource();
+    }
     if (!environment.stored()) {
       environment.findings().noteRelation(relation.name(), output.fields());
     }
@@ -145,8 +150,14 @@ final class TableBinder {
     Scope inside =
         Scope.root(
             environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
-    return QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
-        .renamed(view.name().name(), view.columnNames())
+    int hiddenBefore = environment.findings().hiddenSources();
+    Output rows =
+        QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
+            .renamed(view.name().name(), view.columnNames());
+    // The select list stands above, so that only the rows which the user keeps compute it.
+    return (environment.findings().hiddenSources() > hiddenBefore
+            ? rows.over(new Rel.Barrier(rows.rel()))
+            : rows)
         .computed();
   }
 }

@@ -10,6 +10,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.proxy.Passes;
 import dev.lanternfish.engine.proxy.StatementProxies;
+import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.ScanSource;
@@ -83,7 +84,12 @@ public final class Queries {
   }
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
-    return scope.services().planner().plan(query, scope.context(), target, rowLimit);
+    long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
+    return scope
+        .services()
+        .planner()
+        .withSmallTables(smallRows)
+        .plan(query, scope.context(), target, rowLimit);
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */

@@ -22,6 +22,11 @@ record RecordsCatalog(CatalogView outer, Relation.Table records) implements Cata
   public void checkPrivilege(Relation relation, Privilege privilege) {}
 
   @Override
+  public boolean isOpenToUser(Relation.Table table) {
+    return false;
+  }
+
+  @Override
   public CatalogView insideView(Relation.View view) {
     return outer.insideView(view);
   }

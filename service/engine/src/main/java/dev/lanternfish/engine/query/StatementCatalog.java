@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
@@ -27,6 +28,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableName;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -214,6 +216,17 @@ public final class StatementCatalog implements CatalogView {
     } else if (privilege != Privilege.SELECT) {
       throw Names.builtIn(relation.name().toString());
     }
+  }
+
+  @Override
+  public boolean isOpenToUser(Relation.Table table) {
+    QualifiedName name = table.name();
+    return BuiltInTables.find(name).isPresent()
+        || scope
+            .principal()
+            .mayRead(
+                scope.caller().definitions(),
+                new TableName(requireNonNull(name.schema()), name.name()));
   }
 
   @Override

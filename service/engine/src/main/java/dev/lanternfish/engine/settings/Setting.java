@@ -2,6 +2,7 @@ package dev.lanternfish.engine.settings;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.planner.Planner;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,10 @@ public enum Setting {
   MAX_MODEL_COST("max_model_cost", "none", SettingValues.orNone(SettingValues::amount)),
   MAX_MODEL_FAILURE_RATE(
       "max_model_failure_rate", "none", SettingValues.orNone(SettingValues::share)),
+  SMALL_TABLE_ROWS(
+      "small_table_rows",
+      String.valueOf(Planner.SMALL_TABLE_ROWS),
+      SettingValues.integer(0, 1_000_000)),
   STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::duration),
   PROGRESS_INTERVAL("progress_interval", "10s", SettingValues::duration),
   // Nothing takes a lock, so no lock wait can pass this limit.

@@ -9,17 +9,14 @@ import dev.lanternfish.acceptance.dialect.Outcome.Scales;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -45,21 +42,6 @@ class DialectTest {
       StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
       new TreeMap<>(QueryGenerator.TABLE_ROWS)
           .forEach((name, rows) -> generator.table(name, rows).forEach(both::setUp));
-    }
-    try (SideBySide both = connect("spread")) {
-      QueryGenerator.TABLE_ROWS.keySet().forEach(name -> spread(name, both));
-    }
-  }
-
-  /** Small tables are read by the coordinator alone, so this one hides in a large one. */
-  private static void spread(String name, SideBySide both) {
-    for (String sql :
-        List.of(
-            "CREATE TABLE large_@ AS SELECT * FROM public.@ WHERE id % 2 = 0",
-            "INSERT INTO large_@ (id) SELECT -n FROM generate_series(1, 12000) n",
-            "INSERT INTO large_@ SELECT * FROM public.@ WHERE id % 2 = 1",
-            "CREATE VIEW @ AS SELECT * FROM large_@ WHERE abs(id) = id")) {
-      both.setUp(sql.replace("@", name));
     }
   }
 
@@ -159,12 +141,11 @@ class DialectTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"public, 300", "spread, 100"})
-  void generatedQueriesAgree(String schema, int queries) throws Exception {
-    QueryGenerator generator = new QueryGenerator(SEED + queries);
-    try (SideBySide both = connect(schema)) {
-      for (int i = 0; i < queries * SCALE; i++) {
+  @Test
+  void generatedQueriesAgree() throws Exception {
+    QueryGenerator generator = new QueryGenerator(SEED + 300);
+    try (SideBySide both = connect("public")) {
+      for (int i = 0; i < 300 * SCALE; i++) {
         both.compare(generator.statement(), Scales.IGNORED);
       }
       both.assertNoDifference();
@@ -197,17 +178,11 @@ class DialectTest {
   }
 
   private static SideBySide connect(String schema) throws IOException, SQLException {
-    Map<String, String> server = POSTGRES.clientEnvironment();
-    Connection reference =
-        DriverManager.getConnection(
-            "jdbc:postgresql://%s:%s/unicode".formatted(server.get("PGHOST"), server.get("PGPORT")),
-            server.get("PGUSER"),
-            server.get("PGPASSWORD"));
-    return new SideBySide(CLUSTER.nodes().connect(0), reference, schema);
+    return SideBySide.connect(CLUSTER, POSTGRES, schema);
   }
 
   /** A file has one statement on each line. */
-  private static List<String> statements(String file) throws IOException {
+  static List<String> statements(String file) throws IOException {
     return Resources.readLines(
             Resources.getResource("dialect/" + file + ".sql"), StandardCharsets.UTF_8)
         .stream()

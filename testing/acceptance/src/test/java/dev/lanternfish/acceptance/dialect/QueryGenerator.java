@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +56,34 @@ final class QueryGenerator {
       return "WITH w AS (%s) SELECT * FROM w a LEFT JOIN w b USING (c0)".formatted(query);
     }
     return dice.percent(20) ? "SELECT * FROM (%s) o %s".formatted(query, orderBy(sorts)) : query;
+  }
+
+  /** A WITH query that is read twice, once in a subquery, and perhaps feeds a recursion. */
+  String withQueries() {
+    ExpressionGenerator scope = start(List.of());
+    List<Sort> sorts = List.of(Sort.INT, dice.of(SORTS));
+    String with = "WITH RECURSIVE w AS (%s)".formatted(query(sorts, scope));
+    Function<String, List<Value>> columns =
+        name -> List.of(new Value(name + ".c0", Sort.INT), new Value(name + ".c1", sorts.get(1)));
+    ExpressionGenerator outer = scope.withoutSubqueries().with(columns.apply("a"));
+    ExpressionGenerator both = outer.with(columns.apply("b"));
+    return with
+        + switch (dice.below(4)) {
+          case 0 ->
+              both.fill(" SELECT a.*, (SELECT count(*) FROM w b WHERE <bool>) FROM w a", 1)
+                  + outer.fill(" WHERE <bool>", 1);
+          case 1 ->
+              outer.fill(
+                  " SELECT c0 FROM w a WHERE <bool> UNION ALL SELECT <int> FROM w a WHERE <bool>",
+                  1);
+          case 2 ->
+              both.fill(
+                  " SELECT * FROM w a WHERE (c0, c1) NOT IN (SELECT * FROM w b WHERE <bool>)", 1);
+          default ->
+              both.fill(
+                  ", r AS (TABLE w UNION SELECT <int> % 7, b.c1 FROM r a JOIN w b ON <bool>) TABLE r",
+                  1);
+        };
   }
 
   static List<Value> columnsOf(String table) {

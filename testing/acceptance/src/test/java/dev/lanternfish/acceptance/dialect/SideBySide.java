@@ -2,12 +2,17 @@ package dev.lanternfish.acceptance.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.acceptance.Postgres;
+import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.dialect.Outcome.Scales;
+import java.io.IOException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Runs statements on Lanternfish and on PostgreSQL, and collects where they differ. */
 final class SideBySide implements AutoCloseable {
@@ -25,6 +30,18 @@ final class SideBySide implements AutoCloseable {
     this.postgres = postgres;
     setUp("CREATE SCHEMA IF NOT EXISTS " + schema);
     setUp("SET search_path = " + schema);
+  }
+
+  /** PostgreSQL must have a database named unicode. */
+  static SideBySide connect(TestCluster cluster, Postgres postgres, String schema)
+      throws IOException, SQLException {
+    Map<String, String> server = postgres.clientEnvironment();
+    Connection reference =
+        DriverManager.getConnection(
+            "jdbc:postgresql://%s:%s/unicode".formatted(server.get("PGHOST"), server.get("PGPORT")),
+            server.get("PGUSER"),
+            server.get("PGPASSWORD"));
+    return new SideBySide(cluster.nodes().connect(0), reference, schema);
   }
 
   void setUp(String sql) {

@@ -45,14 +45,18 @@ final class StatementGenerator {
     this.dice = queries.dice();
   }
 
-  /** Each INSERT makes a file of its own, so that scans have several splits. */
+  /**
+   * Each INSERT makes a file of its own, so that scans have several splits. The rows are shuffled.
+   */
   List<String> table(String name, int rows) {
     List<String> statements = new ArrayList<>();
     statements.add(
         SORTS.stream()
             .map(sort -> sort.column() + " " + sort.sqlType)
             .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (id integer, ", ")")));
-    for (List<Integer> ids : Lists.partition(IntStream.range(0, rows).boxed().toList(), 5)) {
+    List<Integer> shuffled = new ArrayList<>();
+    IntStream.range(0, rows).forEach(id -> shuffled.add(dice.below(id + 1), id));
+    for (List<Integer> ids : Lists.partition(shuffled, 5)) {
       statements.add(
           "INSERT INTO "
               + name

@@ -1,0 +1,56 @@
+-- Rows that are read twice.
+WITH w AS (SELECT shop, id IN (SELECT DISTINCT dst FROM edges) AS known FROM sales WHERE id < 300) SELECT count(*) FROM w a JOIN w b USING (known)
+WITH r AS (SELECT shop, sum(amount) AS total FROM sales GROUP BY shop) SELECT shop FROM r WHERE total = (SELECT max(total) FROM r)
+SELECT (SELECT name FROM tiers WHERE low <= total ORDER BY low DESC LIMIT 1) FROM (SELECT sum(amount) AS total FROM sales GROUP BY shop) s
+SELECT sum((SELECT count(*) FROM unnest(ids))) FROM (SELECT array_agg(id) AS ids FROM sales WHERE id % 101 = 0 GROUP BY shop) s
+SELECT count(*) FROM (SELECT string_agg(note, ' ') AS txt FROM sales WHERE id % 101 = 0 GROUP BY shop) s WHERE EXISTS (SELECT FROM tiers WHERE ai_summarize(txt || name) IS NOT NULL)
+SELECT count((SELECT max(name) FROM tiers WHERE low <= id)) FROM (SELECT id, row_number() OVER w AS rn, count(*) OVER w AS n FROM sales WINDOW w AS (PARTITION BY shop ORDER BY id % 3)) s WHERE rn = 1 AND n > 0
+SELECT (WITH r AS (SELECT shop, sum(amount) AS total FROM sales WHERE id > low / 10 GROUP BY shop) SELECT count(*) FROM r a JOIN r b USING (total)) FROM tiers
+WITH draw AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r FROM draw WHERE low >= 0)) FROM tiers
+SELECT shop, count(ai_summarize(note)) FROM sales WHERE id < 200 GROUP BY shop HAVING sum(amount) > 100.05 ORDER BY sum(amount) DESC LIMIT 2
+-- Recursion.
+WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r JOIN edges ON src = n) SELECT count(*) FROM r
+WITH RECURSIVE r (n, depth) AS (SELECT 1, 0 UNION ALL SELECT id + 1, depth + 1 FROM r JOIN sales ON id = n WHERE depth < 500) SELECT max(n) FROM r
+WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r JOIN edges ON src = n AND dst < 50) SELECT count(*) FROM r a JOIN r b ON a.n < b.n
+SELECT low, (WITH RECURSIVE r (n) AS (SELECT low / 10000 UNION SELECT dst FROM r JOIN edges ON src = n WHERE dst < 60 + low / 1000) SELECT sum(n) FROM r) FROM tiers
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT (SELECT min(dst) FROM edges WHERE src = n AND dst > n) FROM r WHERE n IS NOT NULL) SELECT array_agg(n) FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT m FROM r, LATERAL (SELECT n * 2 AS m UNION ALL SELECT n * 3) x WHERE m < 100) SELECT sum(n) FROM r
+WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r, LATERAL (SELECT dst FROM edges WHERE src = n ORDER BY dst LIMIT 2) e) SELECT count(*) FROM r
+WITH RECURSIVE r (a, n) AS (SELECT ARRAY[1], 1 UNION ALL SELECT a || (SELECT sum(x)::int FROM unnest(a) x), n + 1 FROM r WHERE n < 6) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL SELECT (WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < n) SELECT sum(i)::int FROM s) FROM r WHERE n < 100) SELECT * FROM r
+WITH RECURSIVE r (s, n) AS (SELECT 'seed', 0 UNION ALL SELECT ai_summarize(s), n + 1 FROM r WHERE n < 4) SELECT string_agg(s, ' ') FROM r
+WITH RECURSIVE r (n) AS (SELECT 3 UNION ALL SELECT n - 1 + 0 / (n - 1) FROM r) SELECT sum(n) FROM r
+-- Order.
+SELECT ARRAY(SELECT ai_summarize(w) FROM unnest(ARRAY['a', 'b', 'c', 'd', 'e', 'f']) w)
+SELECT n, (SELECT string_agg(ai_summarize(w), '. ') FROM unnest(string_to_array(body, '. ')) w) FROM letters
+SELECT n, array_agg(ai_summarize(w)) FROM letters, unnest(string_to_array(body, '. ')) w GROUP BY n
+SELECT n, array_agg(ai_summarize(w)) FROM (SELECT n, unnest(string_to_array(body, '. ')) AS w FROM letters) s GROUP BY n
+SELECT n, (SELECT w FROM unnest(string_to_array(body, '. ')) w WHERE ai_summarize(w) <> '' OFFSET 2 LIMIT 1) FROM letters
+SELECT string_agg(ai_summarize(w), ' ') FROM (VALUES ('z'), ('b'), ('y'), ('a'), ('x')) v (w)
+SELECT json_agg(s)::text FROM (SELECT name FROM tiers ORDER BY low DESC) s
+SELECT array_agg(ai_summarize(note)) FROM (SELECT note FROM sales ORDER BY id DESC LIMIT 30) s
+SELECT name, row_number() OVER (), count(*) OVER (), rank() OVER (), last_value(name) OVER (), string_agg(name, ',') OVER () FROM (SELECT * FROM tiers ORDER BY low DESC) s
+SELECT w, row_number() OVER (), lag(ai_summarize(w)) OVER () FROM unnest(ARRAY['q', 'b', 'z', 'd']) w
+SELECT id, count(*) OVER () FROM (SELECT id FROM sales ORDER BY id DESC) s LIMIT 3
+SELECT ARRAY(SELECT 9 UNION ALL SELECT max(id) FROM sales UNION ALL SELECT unnest(ARRAY[5, 1, 3]))
+SELECT ARRAY(SELECT (SELECT max(dst) FROM edges WHERE src = x) FROM unnest(ARRAY[50, 3, 20, 1]) x)
+-- Guards.
+SELECT CASE WHEN jsonb_typeof(j) = 'array' THEN (SELECT count(*) FROM jsonb_array_elements(j)) ELSE 0 END FROM attr
+SELECT CASE WHEN kind = 'num' THEN v::int IN (SELECT low FROM tiers) END FROM attr
+SELECT CASE WHEN id > 1 THEN (SELECT sum(low / (id - 1)) FROM tiers) END FROM attr
+SELECT CASE WHEN kind = 'num' THEN EXISTS (SELECT FROM tiers WHERE low + 1 = v::int) END FROM attr
+SELECT CASE WHEN kind = 'num' THEN ARRAY(SELECT low + v::int FROM tiers ORDER BY 1) END FROM attr
+SELECT CASE WHEN kind = 'num' THEN (SELECT count(*) FROM tiers WHERE low < coalesce(v, 'none')::int) END FROM attr
+SELECT coalesce(nullif(kind, 'num'), (SELECT max(name) FROM tiers WHERE low < jsonb_array_length(j))) FROM attr
+SELECT (SELECT count(*) FROM jsonb_array_elements(j)) FROM attr WHERE id IN (SELECT low + 1 FROM tiers)
+SELECT (SELECT count(*) FROM tiers WHERE low < length(to_date(v, 'YYYY')::text)) FROM attr a JOIN tiers t ON a.id = t.low + 1
+SELECT (SELECT coalesce(name, (SELECT name FROM tiers WHERE low = 0)) FROM tiers WHERE low = 40000)
+SELECT id FROM attr WHERE id IN (SELECT CASE WHEN low > 0 THEN (SELECT id FROM attr WHERE kind = 'num') END FROM tiers)
+-- Values that are equal but spelled differently.
+SELECT * FROM (SELECT 1.0 EXCEPT SELECT 1.00) s (x) WHERE x::text <> '1.00'
+SELECT (SELECT r IN (0.1, 0.2, d)) FROM (SELECT 0.1::real AS r, 5::float8 AS d) s
+-- Joins that must not try every pair.
+SELECT count(*) FROM sales WHERE (id, shop) NOT IN (SELECT id, shop FROM sales WHERE id % 2 = 0)
+SELECT (nullif(id, 7), nullif(shop, 3)) IN (SELECT nullif(id, 44), nullif(shop, 6) FROM sales WHERE id % 2 = 0 AND id < 900), count(*) FROM sales WHERE id < 1000 GROUP BY 1
+SELECT CASE WHEN shop > 4 THEN nullif(id, 7) IN (SELECT dst FROM edges WHERE ai_summarize('a') <> '') END, count(*) FROM sales WHERE id < 300 GROUP BY 1
+SELECT count(*) FROM (SELECT id::real AS r FROM sales) a JOIN sales b ON r = b.id
