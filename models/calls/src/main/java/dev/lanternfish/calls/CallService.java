@@ -85,7 +85,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
       answers = kept;
       worker =
           new Owner.Resources(
-              Storage.of(kept),
+              Storage.of(kept, store),
               (gateway, onReady) ->
                   new HttpTransmitter(transport, gateway, config.environment(), onReady),
               spool,

@@ -77,7 +77,7 @@ class FunctionsTest extends CallsFixture {
     SiteBuilder packed = site(ModelFunction.SUMMARIZE);
     packed.packRows = 16;
 
-    assertThat(run(NO_HEDGING, packed.build(), rows("row", 1600)).calls()).isBetween(100L, 200L);
+    assertThat(run(NO_HEDGING, packed.build(), rows("row", 6400)).calls()).isBetween(400L, 1200L);
 
     gateway.configure(Map.of("share_mixed_up", 1));
     assertThat(run(NO_HEDGING, packed.build(), rows("other", 160)).calls()).isGreaterThan(160);

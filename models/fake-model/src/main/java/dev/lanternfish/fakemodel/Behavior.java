@@ -150,6 +150,21 @@ public final class Behavior {
       description = "Above 0, labels follow from a text's words, the less so the higher it is.")
   double difficulty;
 
+  @Option(
+      names = "--share-swapped",
+      description = "Share of packs in which two rows get each other's answers under valid ids.")
+  double shareSwapped;
+
+  @Option(
+      names = "--safe-pack-rows",
+      description = "Packs of up to so many rows are never swapped.")
+  int safePackRows = 1;
+
+  @Option(
+      names = "--served-model",
+      description = "The model that embeddings replies name, if not the one asked for.")
+  String servedModel = "";
+
   @Option(names = "--share-noise", description = "Share of labels drawn afresh for each request.")
   double shareNoise;
 
@@ -173,6 +188,12 @@ public final class Behavior {
 
   @Option(names = "--context-tokens", description = "Longest input, in tokens.")
   int contextTokens = 128_000;
+
+  @Option(
+      names = "--cap-takes-context",
+      arity = "0..1",
+      description = "The output cap must fit in the context too.")
+  boolean capTakesContext;
 
   @Option(names = "--omit-usage", arity = "0..1", description = "Leave usage out of replies.")
   boolean omitUsage;

@@ -106,6 +106,10 @@ final class ChatEndpoint {
         !answers.isEmpty() && answerSchema.isObject(),
         "packed_answers needs rows and a schema for answers[].answer");
     Collections.shuffle(answers, ThreadLocalRandom.current());
+    if (answers.size() > Math.max(1, behavior.safePackRows)
+        && ModelService.happens(behavior.shareSwapped)) {
+      answers.getLast().set("id", answers.getFirst().replace("id", answers.getLast().get("id")));
+    }
     if (ModelService.happens(behavior.shareMixedUp)) {
       answers.getLast().set("id", answers.getFirst().get("id"));
     }

@@ -57,7 +57,14 @@ final class EmbeddingsEndpoint {
       items.getLast().set("index", items.getFirst().get("index"));
     }
     ObjectNode reply =
-        NODES.objectNode().put("object", "list").put("model", request.path("model").asText());
+        NODES
+            .objectNode()
+            .put("object", "list")
+            .put(
+                "model",
+                behavior.servedModel.isEmpty()
+                    ? request.path("model").asText()
+                    : behavior.servedModel);
     reply.putArray("data").addAll(items);
     return reply;
   }

@@ -113,7 +113,8 @@ final class ModelService {
       } else if (rules.failWith != Refusal.NONE) {
         return rules.failWith;
       } else if (question.markers.contains(Marker.POISON)
-          || question.longestInputTokens > rules.contextTokens) {
+          || question.longestInputTokens + (rules.capTakesContext ? question.outputCap : 0)
+              > rules.contextTokens) {
         return Refusal.CONTEXT_LENGTH;
       } else if (question.markers.contains(Marker.BLOCKEDROW)) {
         return Refusal.CONTENT_FILTER;

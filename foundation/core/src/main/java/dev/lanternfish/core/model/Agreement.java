@@ -6,4 +6,9 @@ package dev.lanternfish.core.model;
  * @param allRows the share of the rows that reach the call and get the model's own answer
  * @param eachLabel the same among each common label's rows, or 0 for no such promise
  */
-public record Agreement(double allRows, double eachLabel) {}
+public record Agreement(double allRows, double eachLabel) {
+  /** The share of rows whose answers packing may change, where the model packs. */
+  public double forPacking() {
+    return (1 - allRows) / 2;
+  }
+}

@@ -6,6 +6,7 @@ package dev.lanternfish.core.model;
  * @param calls requests sent on its behalf, retries and hedges included
  * @param sharedCalls rows answered by a request that another row caused
  * @param cacheHits rows answered from what an earlier statement stored
+ * @param packsCutTo the fewest rows that failed checks have left in a pack, or 0 if none failed
  */
 public record CallStats(
     long calls,
@@ -15,8 +16,21 @@ public record CallStats(
     long cacheHits,
     long inputTokens,
     long outputTokens,
-    double cost) {
+    double cost,
+    int packsCutTo) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
+
+  public CallStats(
+      long calls,
+      long retries,
+      long hedges,
+      long sharedCalls,
+      long cacheHits,
+      long inputTokens,
+      long outputTokens,
+      double cost) {
+    this(calls, retries, hedges, sharedCalls, cacheHits, inputTokens, outputTokens, cost, 0);
+  }
 
   public CallStats plus(CallStats other) {
     return new CallStats(
@@ -27,7 +41,10 @@ public record CallStats(
         cacheHits + other.cacheHits,
         inputTokens + other.inputTokens,
         outputTokens + other.outputTokens,
-        cost + other.cost);
+        cost + other.cost,
+        packsCutTo == 0 || other.packsCutTo == 0
+            ? packsCutTo + other.packsCutTo
+            : Math.min(packsCutTo, other.packsCutTo));
   }
 
   public CallStats minus(CallStats other) {

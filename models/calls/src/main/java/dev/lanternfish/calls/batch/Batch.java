@@ -32,6 +32,10 @@ final class Batch implements Request, Call.Carrier {
 
   final List<Call> calls;
   final int fullCap;
+
+  /** Null unless it is a chat request of several rows. */
+  @Nullable PackCheck check;
+
   long sentAt;
   long number;
   private final Prompt prompt;

@@ -40,6 +40,12 @@ public abstract class Call {
   /** The most inputs in a request that carries it. Halved to corner a bad input. */
   int groupLimit = Integer.MAX_VALUE;
 
+  /** Its packed answer, which waits for comparison. */
+  @Nullable Audit audit;
+
+  /** How often the model's context had no room for its cap. */
+  int capHalvings;
+
   int ownRequests;
   int lostConnections;
   int hedges;

@@ -20,14 +20,21 @@ final class Packer {
   private final Model model;
   private final RemoteModel remote;
   private final TokenUse tokens;
+  private final CheckedPacks packs;
   private final Account account;
   private final Batch.Listener listener;
 
   Packer(
-      Model model, RemoteModel remote, TokenUse tokens, Account account, Batch.Listener listener) {
+      Model model,
+      RemoteModel remote,
+      TokenUse tokens,
+      CheckedPacks packs,
+      Account account,
+      Batch.Listener listener) {
     this.model = model;
     this.remote = remote;
     this.tokens = tokens;
+    this.packs = packs;
     this.account = account;
     this.listener = listener;
   }
@@ -44,7 +51,8 @@ final class Packer {
   /** The first of the calls, and as many of the next as fit with it. */
   Batch pack(SequencedSet<Call> waiting, Tally.Purpose purpose, long heaviest) {
     Call first = waiting.getFirst();
-    int limit = Math.min(groupLimit(), first.groupLimit);
+    int limit =
+        Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, waiting.size()));
     if (limit == 1) {
       return batch(List.of(first), first.prompt, first.textBytes(), purpose);
     }
@@ -58,7 +66,9 @@ final class Packer {
       calls.add(next);
       bytes += next.textBytes();
     }
-    return batch(calls, first.prompt, bytes, purpose);
+    Batch batch = batch(calls, first.prompt, bytes, purpose);
+    batch.check = calls.size() > 1 ? packs.check(first.prompt) : null;
+    return batch;
   }
 
   long weight(Load load) {
@@ -78,7 +88,9 @@ final class Packer {
   private Batch batch(List<Call> calls, Prompt prompt, long bytes, Tally.Purpose purpose) {
     int rows = Math.max(1, calls.size());
     Load load = tokens.load(prompt, rows, bytes, !calls.isEmpty() && mayCut(calls.getFirst()));
-    return new Batch(calls, prompt, load, prompt.fullCap(rows, bytes), purpose, listener);
+    int fullCap =
+        prompt.fullCap(rows, bytes) >> (calls.size() == 1 ? calls.getFirst().capHalvings : 0);
+    return new Batch(calls, prompt, load.cappedAt(fullCap), fullCap, purpose, listener);
   }
 
   /** Under a LIMIT every request counts, so none is risked on a small cap. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Question;
@@ -7,14 +8,21 @@ import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
+  private static final int REMEMBERED_QUESTIONS = 100;
   private static final double NEWEST = 1.0 / 16;
 
   private final Provider provider = Providers.create();
   private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
+  private final Map<List<Object>, PackCheck> packChecks =
+      CacheBuilder.newBuilder()
+          .maximumSize(REMEMBERED_QUESTIONS)
+          .<List<Object>, PackCheck>build()
+          .asMap();
   private int embeddingInputs = 256;
 
   /** Running means for one function, from which a new call site starts. */
@@ -41,6 +49,16 @@ public final class RemoteModel {
 
   Habits habits(ModelFunction function) {
     return habits.computeIfAbsent(function, _ -> new Habits());
+  }
+
+  /** The check of the largest size that has not been rejected. */
+  PackCheck packCheck(Model model, Question question) {
+    return packChecks.compute(
+        List.of(model.cacheGeneration(), model.packRows(), model.parameters(), question),
+        (_, check) ->
+            check == null
+                ? new PackCheck(model.packRows())
+                : check.isRejected() ? new PackCheck(check.size / 2) : check);
   }
 
   int groupLimit(Model model) {

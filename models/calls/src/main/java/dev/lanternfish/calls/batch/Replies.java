@@ -9,14 +9,19 @@ import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 
 /** Takes each ending of one site's requests to the calls, the evidence and the monitor. */
 final class Replies {
+  /** The least share of its prompt's tokens that a translation is worth trying in. */
+  private static final double SHORTEST_REWRITE = 0.7;
+
   private final Tally tally;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
   private final TokenUse tokens;
+  private final CheckedPacks packs;
   private final Evidence evidence;
   private final Monitor monitor;
   private final Blame blame;
@@ -27,6 +32,7 @@ final class Replies {
       RemoteModel remote,
       RemoteModel.Habits habits,
       TokenUse tokens,
+      CheckedPacks packs,
       Evidence evidence,
       Monitor monitor,
       Blame blame,
@@ -35,15 +41,18 @@ final class Replies {
     this.remote = remote;
     this.habits = habits;
     this.tokens = tokens;
+    this.packs = packs;
     this.evidence = evidence;
     this.monitor = monitor;
     this.blame = blame;
     this.standDown = standDown;
   }
 
-  /** Only values are taken from another statement's request. */
+  /** Only values are taken from another statement's request, and none that needs a check. */
   static void inherited(Batch batch, Outcome outcome) {
-    if (outcome instanceof Outcome.Answered answered && !isCutShort(batch, outcome)) {
+    if (outcome instanceof Outcome.Answered answered
+        && !isCutShort(batch, outcome)
+        && batch.check == null) {
       for (int i = 0; i < batch.calls.size(); i++) {
         if (answered.results().get(i) instanceof Result.Value value) {
           batch.calls.get(i).answered(value, answered.servedBy());
@@ -62,6 +71,8 @@ final class Replies {
         monitor.throttled(batch, retryAfter, now);
         blame.delay(calls, retryAfter);
       }
+      case Outcome.BadInput(Result.Failure failure) when mayBeOurCap(batch, failure) ->
+          calls.getFirst().capHalvings++;
       case Outcome.BadInput(Result.Failure failure) when !batch.isProbe() ->
           blame.reject(calls, failure);
       case Outcome.TooManyInputs _ when calls.size() > 1 -> remote.refusedInputs(calls.size());
@@ -111,6 +122,7 @@ final class Replies {
       batch.calls.forEach(call -> call.needsFullCap = true);
     } else if (!(outcome instanceof Outcome.Answered answered)) {
       batch.calls.forEach(call -> call.groupLimit = 1);
+      requireNonNull(batch.check).replied(false);
     } else if (batch.isProbe()) {
       monitor.probed(batch, answered.results().getFirst() instanceof Result.Value);
     } else {
@@ -126,7 +138,10 @@ final class Replies {
 
   private void deliver(Batch batch, Outcome.Answered answered) {
     checkState(answered.results().size() == batch.calls.size(), "a reply does not fit its request");
-    for (int i = 0; i < batch.calls.size(); i++) {
+    BitSet withheld = packs.withheld(batch, answered.results());
+    for (int i = withheld.nextClearBit(0);
+        i < batch.calls.size();
+        i = withheld.nextClearBit(i + 1)) {
       Call call = batch.calls.get(i);
       switch (answered.results().get(i)) {
         case Result.Value value -> {
@@ -136,6 +151,15 @@ final class Replies {
         case Result.Failure failure -> blame.fail(call, failure);
       }
     }
+  }
+
+  /** A context holds the prompt and the cap, and a cap that grows with the text is generous. */
+  private static boolean mayBeOurCap(Batch batch, Result.Failure failure) {
+    return failure.reason() == Reason.INPUT_TOO_LONG
+        && batch.calls.size() == 1
+        && batch.prompt().question().size().tokensPerTextByte() > 0
+        && batch.prompt().model().maxOutputTokens() == 0
+        && batch.fullCap / 2 > batch.load().nominalInput() * SHORTEST_REWRITE;
   }
 
   /** A reply that fills a cap of our own choosing may not be the whole answer, whatever it says. */

@@ -67,6 +67,7 @@ public final class SiteQueue {
   private final Monitor monitor;
   private final Blame blame;
   private final Stragglers stragglers;
+  private final CheckedPacks packs;
   private final Packer packer;
   private final Replies replies;
   private @Nullable Prompt latestPrompt;
@@ -92,13 +93,15 @@ public final class SiteQueue {
     monitor = new Monitor(account.statement().id(), model.gateway(), sender, evidence);
     blame = new Blame(loop, calls, evidence, this::blameChanged);
     stragglers = new Stragglers(tally);
-    packer = new Packer(model, remote, tokens, account, requests);
+    packs = new CheckedPacks(site, remote, account, loop.random());
+    packer = new Packer(model, remote, tokens, packs, account, requests);
     replies =
         new Replies(
             tally,
             remote,
             habits,
             tokens,
+            packs,
             evidence,
             monitor,
             blame,
@@ -282,6 +285,9 @@ public final class SiteQueue {
     if (backlog() < packer.groupLimit()
         && first.askedIn == null
         && now - first.queuedAt < BATCH_LINGER) {
+      return null;
+    }
+    if (packs.holdsBack(first, calls.sent.size(), backlog())) {
       return null;
     }
     Batch batch = packer.pack(calls.queued, purposeOf(first), heaviest);

@@ -9,6 +9,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
@@ -253,9 +254,34 @@ final class Flight {
       moveOn();
     }
 
-    /** A site that is still looking in the store may find a failure of its own there. */
     @Override
     protected void answered(Result.Value answer, String servedBy) {
+      if (prompt().model().kind() == Model.Kind.EMBEDDING) {
+        acceptIfComparable(answer, VectorSpace.of(servedBy, answer));
+      } else {
+        accept(answer);
+      }
+    }
+
+    /** While the store is asked, the flight stays under way as if its request were open. */
+    private void acceptIfComparable(Result.Value vector, VectorSpace offered) {
+      Carrier waiting = () -> {};
+      carriers.add(waiting);
+      site.outcomes()
+          .vectorSpace(
+              offered,
+              space -> {
+                if (space.admits(offered)) {
+                  accept(vector);
+                } else {
+                  site.fail().accept(space.mismatch(prompt().model(), offered));
+                }
+                cameBack(waiting);
+              });
+    }
+
+    /** A site that is still looking in the store may find a failure of its own there. */
+    private void accept(Result.Value answer) {
       if (over) {
         return;
       }

@@ -58,6 +58,7 @@ final class Outcomes implements Flusher.Flushable {
   private final long run;
   private final long startedAtMillis;
   private final Deque<Search> held = new ArrayDeque<>();
+  private @Nullable VectorSpace vectorSpace;
   private int questionMarks;
   private boolean sawValue;
   private int queued;
@@ -140,6 +141,23 @@ final class Outcomes implements Flusher.Flushable {
   void dealsChanged() {
     checkedShards = new BitSet();
     cleanShards = new BitSet();
+  }
+
+  /** Tells the listener whose vectors the model's are, at once after the first time. */
+  void vectorSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
+    if (vectorSpace != null) {
+      listener.accept(vectorSpace);
+      return;
+    }
+    storage
+        .fix(VectorSpace.key(model), offered)
+        .thenAccept(
+            space ->
+                loop.execute(
+                    () -> {
+                      vectorSpace = space;
+                      listener.accept(space);
+                    }));
   }
 
   void store(CallKey key, Question question, Result.Value value) {

@@ -96,7 +96,7 @@ final class OwnedStatement implements Account.Spender {
             services.senders().of(site.model().gateway()),
             services.remoteModels().apply(site.model()),
             new SiteHost(site, stored));
-    return new Site(queue, account.tally(site), stored, share, now -> fedAt = now);
+    return new Site(queue, account.tally(site), stored, share, now -> fedAt = now, this::fail);
   }
 
   @Override

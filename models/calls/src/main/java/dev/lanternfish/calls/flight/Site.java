@@ -2,6 +2,8 @@ package dev.lanternfish.calls.flight;
 
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.core.SqlException;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -9,5 +11,12 @@ import java.util.function.LongConsumer;
  *
  * @param share the statement's memory, and so the same for all its sites
  * @param fed hears when a call joins the queue
+ * @param fail ends the statement
  */
-record Site(SiteQueue queue, Tally tally, Outcomes outcomes, Room.Share share, LongConsumer fed) {}
+record Site(
+    SiteQueue queue,
+    Tally tally,
+    Outcomes outcomes,
+    Room.Share share,
+    LongConsumer fed,
+    Consumer<SqlException> fail) {}

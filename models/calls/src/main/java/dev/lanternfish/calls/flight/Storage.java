@@ -4,6 +4,8 @@ import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.store.ObjectStore;
+import java.util.concurrent.CompletableFuture;
 
 /** The kept answers, as {@link AnswerStore} describes them. A look-up sees every earlier put. */
 public interface Storage {
@@ -13,7 +15,13 @@ public interface Storage {
 
   boolean hasRoom();
 
-  static Storage of(AnswerStore store) {
+  /** The space that was first offered under a key, anywhere in the cluster. It never fails. */
+  default CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
+    return CompletableFuture.completedFuture(offered);
+  }
+
+  static Storage of(AnswerStore store, ObjectStore objects) {
+    VectorSpaces spaces = new VectorSpaces(objects);
     return new Storage() {
       @Override
       public void lookUp(Shelf shelf, AnswerStore.Lookup lookup) {
@@ -23,6 +31,11 @@ public interface Storage {
       @Override
       public void put(Shelf shelf, CallKey key, Stored stored) {
         store.put(shelf, key, stored);
+      }
+
+      @Override
+      public CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
+        return spaces.fix(key, offered);
       }
 
       @Override

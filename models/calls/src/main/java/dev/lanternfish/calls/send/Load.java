@@ -15,6 +15,12 @@ import dev.lanternfish.core.model.Quota;
  */
 public record Load(
     long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
+  public Load cappedAt(int tokens) {
+    return tokens >= cap
+        ? this
+        : new Load(nominalInput, likelyInput, mostInput, Math.min(likelyOutput, tokens), tokens);
+  }
+
   /** What to take from a token limit on sending. */
   public long weight(Quota.TokenCounting rule) {
     return counted(rule, likelyInput, cap);

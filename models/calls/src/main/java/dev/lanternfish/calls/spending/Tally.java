@@ -27,6 +27,7 @@ public final class Tally {
   private long inputTokens;
   private long outputTokens;
   private double cost;
+  private int packsCutTo;
   private long timed;
   private double logMillis;
   private long usualMillis;
@@ -62,6 +63,10 @@ public final class Tally {
   /** What the question took for earlier statements here, for a site that has timed nothing. */
   public void usuallyTakes(long nanos) {
     usualMillis = TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+
+  public void packsCutTo(int rows) {
+    packsCutTo = packsCutTo == 0 ? rows : Math.min(packsCutTo, rows);
   }
 
   public void hedgeEnded(boolean won) {
@@ -136,7 +141,8 @@ public final class Tally {
             cacheHits.sum(),
             inputTokens,
             outputTokens,
-            cost);
+            cost,
+            packsCutTo);
     return new Reports.Site(
         site.id(),
         site.model().name(),

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.google.common.primitives.Ints;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -78,9 +77,9 @@ final class ChatAnswers {
     }
     Result[] results = new Result[rows];
     for (JsonNode row : answers) {
-      Integer id = Ints.tryParse(row.path("id").asText());
+      int id = RowIds.position(row.path("id").asText());
       byte[] value = shape.encode(row.path("answer"));
-      if (value == null || id == null || id < 0 || id >= rows || results[id] != null) {
+      if (value == null || id < 0 || id >= rows || results[id] != null) {
         return null;
       }
       results[id] = new Result.Value(value);

@@ -153,12 +153,11 @@ final class ChatPrompt implements Prompt {
     json.writeFieldName("content");
   }
 
-  /** A row's id is its position. */
   private static void rows(JsonGenerator json, List<byte[]> texts) throws IOException {
     json.writeArrayFieldStart("rows");
     for (int id = 0; id < texts.size(); id++) {
       json.writeStartObject();
-      json.writeStringField("id", Integer.toString(id));
+      json.writeStringField("id", RowIds.of(id));
       json.writeFieldName("text");
       json.writeUTF8String(texts.get(id), 0, texts.get(id).length);
       json.writeEndObject();

@@ -124,7 +124,7 @@ class ProtocolTest extends ProviderFixture {
 
   @Test
   void packedAnswersAreMatchedById() {
-    String content = "{'answers':[{'id':'1','answer':'y'},{'id':'0','answer':'z'}]}";
+    String content = "{'answers':[{'id':'896','answer':'y'},{'id':'507','answer':'z'}]}";
     assertThat(values(classify, answer(classify, TWO, content))).containsExactly("z", "y");
   }
 
@@ -132,12 +132,12 @@ class ProtocolTest extends ProviderFixture {
   @ValueSource(
       strings = {
         "",
-        ",{'id':'0','answer':'y'}",
-        ",{'id':'2','answer':'y'}",
-        ",{'id':'1','answer':'x'}"
+        ",{'id':'507','answer':'y'}",
+        ",{'id':'385','answer':'y'}",
+        ",{'id':'896','answer':'x'}"
       })
   void aPackWithAMissingRepeatedOrUnknownIdIsNotUsed(String second) {
-    assertThat(answer(classify, TWO, "{'answers':[{'id':'0','answer':'z'}" + second + "]}"))
+    assertThat(answer(classify, TWO, "{'answers':[{'id':'507','answer':'z'}" + second + "]}"))
         .isInstanceOf(Outcome.BadPack.class);
   }
 

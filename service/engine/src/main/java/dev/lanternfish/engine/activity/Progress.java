@@ -6,10 +6,12 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.pgwire.Notice;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +74,21 @@ public record Progress(
             .collect(joining(", "));
   }
 
-  /** The notice that counts the NULLs, if there are any. */
+  /** What the user should know once the statement has ended. */
+  public List<Notice> remarks() {
+    return Stream.concat(nullNotice().stream(), packingNotice().stream()).toList();
+  }
+
+  private Optional<Notice> packingNotice() {
+    int rows = calls.packsCutTo();
+    String remedy = rows == 1 ? "rows are now sent unpacked" : "packs now hold " + rows + " rows";
+    return rows == 0
+        ? Optional.empty()
+        : Optional.of(
+            Notice.of(
+                "the model's packed answers differed from those to single rows, so " + remedy));
+  }
+
   public Optional<Notice> nullNotice() {
     long count = failedRowCount();
     return count == 0

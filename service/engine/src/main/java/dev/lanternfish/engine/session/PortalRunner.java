@@ -221,7 +221,7 @@ final class PortalRunner {
   void end(Portal portal) {
     Activity activity = portal.activity();
     if (activity != null && activities.end(activity, abandoned) && abandoned == null) {
-      activity.progress().nullNotice().ifPresent(session::notice);
+      activity.progress().remarks().forEach(session::notice);
     }
   }
 

@@ -1,0 +1,124 @@
+package dev.lanternfish.calls.batch;
+
+import dev.lanternfish.calls.spending.Account;
+import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how many of one site's rows go in a chat request, and which packed answers are used. None
+ * is until its {@link PackCheck} trusts that size: until then each row is asked about alone too.
+ */
+final class CheckedPacks {
+  private final Model model;
+  private final RemoteModel remote;
+  private final Account account;
+  private final Tally tally;
+  private final RandomGenerator random;
+  private final double tolerance;
+  private @Nullable Prompt latestPrompt;
+  private @Nullable PackCheck latestCheck;
+
+  CheckedPacks(CallSite site, RemoteModel remote, Account account, RandomGenerator random) {
+    model = site.model();
+    this.remote = remote;
+    this.account = account;
+    this.random = random;
+    tally = account.tally(site);
+    tolerance =
+        site.agreement() == null
+            ? PackCheck.TOLERANCE
+            : Math.min(PackCheck.TOLERANCE, site.agreement().forPacking());
+  }
+
+  /** The check that a pack would be sent under. Null if the model does not pack. */
+  @Nullable PackCheck check(Prompt prompt) {
+    if (model.packRows() == 1) {
+      return null;
+    }
+    if (latestCheck == null || latestCheck.isRejected() || prompt != latestPrompt) {
+      latestPrompt = prompt;
+      latestCheck = remote.packCheck(model, prompt.question());
+      if (latestCheck.size < model.packRows()) {
+        tally.packsCutTo(latestCheck.size);
+      }
+    }
+    return latestCheck;
+  }
+
+  /**
+   * The most rows in the request that {@code first} leads. A trial needs packs of nearly their full
+   * size, and asks twice, which a LIMIT does not allow.
+   */
+  int limit(Call first, int waiting) {
+    PackCheck check = check(first.prompt);
+    if (check == null) {
+      return Integer.MAX_VALUE;
+    }
+    boolean mayTry = 2 * waiting > check.size && !account.isUnderLimit();
+    return mayTry || check.isTrusted(tolerance) ? check.size : 1;
+  }
+
+  /** Whether the call should wait for a trial's verdict, since enough rows are out on it. */
+  boolean holdsBack(Call first, int sent, int waiting) {
+    PackCheck check = check(first.prompt);
+    return check != null
+        && Math.min(first.groupLimit, limit(first, waiting)) > 1
+        && !check.isTrusted(tolerance)
+        && sent >= Math.max(2 * check.size, check.checksWanted(tolerance));
+  }
+
+  /** The calls whose results must not be used. Each goes back to the queue. */
+  BitSet withheld(Batch batch, List<Result> results) {
+    BitSet withheld = new BitSet();
+    if (batch.check != null) {
+      screen(batch, batch.check, results, withheld);
+    } else if (batch.calls.getFirst().audit instanceof Audit audit
+        && results.getFirst() instanceof Result.Value(byte[] single)) {
+      withheld.set(0, !audit.endsWith(single));
+      check(batch.prompt());
+    }
+    return withheld;
+  }
+
+  private void screen(Batch batch, PackCheck check, List<Result> results, BitSet withheld) {
+    int rows = results.size();
+    check.replied(true);
+    withheld.set(0, rows, !check.isTrusted(tolerance));
+    if (check.isRejected()) {
+      return;
+    }
+    List<byte[]> answers = results.stream().map(each -> ((Result.Value) each).bytes()).toList();
+    AnswerShape shape = batch.prompt().question().shape();
+    if (withheld.isEmpty()) {
+      int first = random.nextInt(rows);
+      for (int i = account.isUnderLimit() ? 0 : check.audits(rows); i > 0; i--) {
+        withheld.set((first + i) % rows);
+      }
+      if (!Audit.isClosed(shape)) {
+        withheld.or(new Overlap(answers, texts(batch)).suspects());
+      }
+    }
+    for (int i = withheld.nextSetBit(0); i >= 0; i = withheld.nextSetBit(i + 1)) {
+      Call call = batch.calls.get(i);
+      call.groupLimit = 1;
+      if (call.audit == null && !account.isUnderLimit()) {
+        call.audit = new Audit(check, shape, answers, i);
+      }
+    }
+  }
+
+  /** A call that another request has answered has no text any more. */
+  private static List<byte[]> texts(Batch batch) {
+    return batch.calls.stream()
+        .map(call -> call.state == Call.State.SENT ? call.text() : new byte[0])
+        .toList();
+  }
+}

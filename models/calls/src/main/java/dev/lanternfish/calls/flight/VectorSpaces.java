@@ -1,0 +1,44 @@
+package dev.lanternfish.calls.flight;
+
+import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.store.ObjectStore;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The store's record of each {@link VectorSpace}. A worker reads each once. */
+final class VectorSpaces {
+  private static final Logger LOG = LoggerFactory.getLogger(VectorSpaces.class);
+
+  private final ObjectStore store;
+  private final Map<String, CompletableFuture<VectorSpace>> known =
+      CacheBuilder.newBuilder()
+          .maximumSize(1000)
+          .<String, CompletableFuture<VectorSpace>>build()
+          .asMap();
+
+  VectorSpaces(ObjectStore store) {
+    this.store = store;
+  }
+
+  CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
+    return known.computeIfAbsent(
+        key,
+        _ -> CompletableFuture.supplyAsync(() -> settle(key, offered), Thread::startVirtualThread));
+  }
+
+  /** Paid answers do not wait for a store that is down, and the next statement asks it again. */
+  private VectorSpace settle(String key, VectorSpace offered) {
+    try {
+      return store.putIfAbsent(key, Json.write(offered))
+          ? offered
+          : Json.read(store.require(key, () -> store.get(key)), VectorSpace.class);
+    } catch (RuntimeException e) {
+      LOG.warn("cannot read which model's vectors {} names: {}", key, e.toString());
+      known.remove(key);
+      return offered;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.lanternfish.acceptance.gateways;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.FakeModel;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Models that mix packed rows up, and gateways that change the model behind a name. */
+class DoubtfulAnswersTest {
+  private static final int ROWS = 6000;
+  private static final String CLASSIFY = "ai_classify('t' || i, ARRAY['a', 'b', 'c', 'd'])";
+  private static final Function<Answers, String> LABEL =
+      answers -> answers.choice(List.of("a", "b", "c", "d"));
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  private static int models;
+
+  @AutoClose
+  private final FakeModel gateway = FakeModel.start(Map.of("median", "2ms", "tail_share", 0));
+
+  @AutoClose private final Sql sql = cluster.connect();
+
+  DoubtfulAnswersTest() throws Exception {}
+
+  @Test
+  void aFaithfulModelPacksAfterATrial() throws Exception {
+    define("pack_rows = 16");
+
+    assertThat(askAll(CLASSIFY, LABEL)).doesNotContain("packed");
+    assertThat(gateway.client().stats().arrivals).isBetween(ROWS / 16L + 64, ROWS / 5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,1,rows are now sent unpacked", "false,1,sent unpacked", "true,4,hold 4 rows"})
+  void packsShrinkUntilNoRowGetsAnothersAnswer(boolean labels, int safeRows, String notice)
+      throws Exception {
+    gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", safeRows));
+    define("pack_rows = 8");
+
+    assertThat(labels ? askAll(CLASSIFY, LABEL) : askAll("ai_summarize('t' || i)", Answers::text))
+        .contains(notice);
+  }
+
+  @Test
+  void aLimitPaysForNoTrial() throws Exception {
+    define("pack_rows = 16");
+
+    sql.rows("SELECT %s FROM generate_series(1, 5000) i LIMIT 100".formatted(CLASSIFY));
+
+    assertThat(gateway.client().stats().rows).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"served_model,other,from \"other\"", "dimensions,8,vectors of 8"})
+  void vectorsOfAnotherModelAreRefusedAndNotStored(String option, String value, String message)
+      throws Exception {
+    String model = define("kind = 'embedding'");
+    sql.run("SET model_error_policy = 'null'; SELECT ai_embed('my parcel')");
+    gateway.client().configure(Map.of(option, value));
+
+    for (String text : List.of("a", "b", "c", "d", "a")) {
+      assertThatThrownBy(() -> sql.run("SELECT ai_embed('%s')".formatted(text)))
+          .hasMessageContaining(message);
+    }
+
+    sql.run("CLEAR MODEL CACHE FOR MODEL " + model);
+    assertThat(sql.number("SELECT ai_similarity('a', 'my parcel')")).isNotZero();
+  }
+
+  @Test
+  void aTranslationIsAskedAgainWhereOnlyItsCapOverflows() throws Exception {
+    gateway.client().configure(Map.of("context_tokens", 4096, "cap_takes_context", true));
+    define("temperature = 0");
+    sql.run("SET model_error_policy = 'null'");
+
+    assertThat(
+            sql.rows(
+                "SELECT left(ai_error(ai_translate(repeat('x', n), 'Hindi')), 14)"
+                    + " FROM unnest(ARRAY[5600, 15000]) n ORDER BY n"))
+        .hasToString("[[null], [input_too_long]]");
+  }
+
+  private String define(String options) throws SQLException {
+    String name = "m" + ++models;
+    sql.run(
+        "CREATE GATEWAY %s WITH (url = '%s', http = '2', requests_per_second = 10000)"
+            .formatted(name, gateway.url()));
+    sql.run("CREATE MODEL %1$s WITH (gateway = '%1$s', %2$s)".formatted(name, options));
+    sql.run("ALTER MODEL %s SET DEFAULT; SET model_hedging = 'off'".formatted(name));
+    return name;
+  }
+
+  /** Checks every row, and returns the notices. */
+  private String askAll(String call, Function<Answers, String> expected) throws SQLException {
+    try (Statement statement = sql.connection().createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT i, %s FROM generate_series(1, %d) i".formatted(call, ROWS))) {
+      int count = 0;
+      for (; rows.next(); count++) {
+        assertThat(rows.getString(2)).isEqualTo(expected.apply(Answers.to("t" + rows.getInt(1))));
+      }
+      assertThat(count).isEqualTo(ROWS);
+      StringBuilder notices = new StringBuilder();
+      for (var each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
+        notices.append(each.getMessage());
+      }
+      return notices.toString();
+    }
+  }
+}
