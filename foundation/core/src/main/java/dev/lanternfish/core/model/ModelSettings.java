@@ -4,15 +4,22 @@ package dev.lanternfish.core.model;
  * The session settings that govern a statement's model calls.
  *
  * @param run how often the job has been resumed. A row's failure is remembered for one run.
+ * @param showRows whether an error may quote a row, since the user may read all that lies under it
  */
 public record ModelSettings(
-    ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget, int run) {
+    ErrorPolicy errorPolicy,
+    boolean cache,
+    boolean hedging,
+    int subBatch,
+    Budget budget,
+    int run,
+    boolean showRows) {
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, true, true, 16, Budget.UNLIMITED);
 
   public ModelSettings(
       ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
-    this(errorPolicy, cache, hedging, subBatch, budget, 0);
+    this(errorPolicy, cache, hedging, subBatch, budget, 0, false);
   }
 
   public enum ErrorPolicy {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies rows out of their page and makes their calls for one step. */
 final class Asker {
   /** The row, its futures and callbacks, and the caller's record of each call. */
-  private static final int OVERHEAD_BYTES = 320;
+  private static final int OVERHEAD_BYTES = 448;
 
   /** What may wait on disk counts for this little, so that the node's pool bounds the disk too. */
   private static final int DISK_BYTES_PER_BYTE = 4;
@@ -29,8 +29,16 @@ final class Asker {
   private final Route route;
   private final Inbox inbox;
   private final Spool spool;
+  private final boolean keepOpenings;
 
-  Asker(ModelCaller caller, Backlogs backlogs, Route route, Inbox inbox, Spool spool) {
+  Asker(
+      ModelCaller caller,
+      Backlogs backlogs,
+      Route route,
+      Inbox inbox,
+      Spool spool,
+      boolean keepOpenings) {
+    this.keepOpenings = keepOpenings;
     this.spool = spool;
     this.caller = caller;
     this.backlogs = backlogs;
@@ -56,6 +64,8 @@ final class Asker {
         row.carried = WaitingRow.NO_COLUMNS;
       }
       row.calls = new ArrayList<>(questions.size());
+      byte[][] openings = keepOpenings ? new byte[questions.size()][] : null;
+      row.openings = openings;
       row.answers = new Answer[questions.size()];
       long bytes = fixedBytes + row.carried.length;
       bytes += row.spooled == null ? 0 : row.spooled.length() / DISK_BYTES_PER_BYTE;
@@ -71,6 +81,9 @@ final class Asker {
       for (int i = 0; i < questions.size(); i++) {
         List<Object> values = arguments.get(i).get(position);
         if (values != null && !guessed[i]) {
+          if (openings != null) {
+            openings[i] = FailedRow.opening(values.getFirst());
+          }
           long textBytes = AnswerRoom.sizeOf(values.getFirst());
           // A group's texts stay in memory. Others are the caller's, which counts those that do.
           bytes += values.getFirst() instanceof List ? textBytes : textBytes / DISK_BYTES_PER_BYTE;

@@ -105,7 +105,14 @@ final class CallOperator implements Operator {
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());
     backlogs = new Backlogs(node, caller, environment.tasks(), settings.subBatch());
-    asker = new Asker(caller, backlogs, route, inbox, spool);
+    asker =
+        new Asker(
+            caller,
+            backlogs,
+            route,
+            inbox,
+            spool,
+            settings.showRows() && settings.errorPolicy() == ModelSettings.ErrorPolicy.ERROR);
   }
 
   @Override
@@ -267,13 +274,15 @@ final class CallOperator implements Operator {
       row.failure =
           new SqlException(
               SqlState.EXTERNAL_ROUTINE_EXCEPTION,
-              "%s failed for a row: %s (SET model_error_policy = 'null' gives NULL for such rows)"
+              "%s failed for a row: %s%s (SET model_error_policy = 'null' gives NULL for such rows)"
                   .formatted(
                       requireNonNull(row.stop).questions().get(i).site().function().sqlName(),
-                      Question.describe(failure)));
+                      Question.describe(failure),
+                      route.describe(row, i)));
       if (!node.keepOrder()) {
         throw row.failure;
       }
+      break;
     }
     counters.answered(answers);
   }

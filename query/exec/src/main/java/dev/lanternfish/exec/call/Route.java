@@ -10,6 +10,7 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import io.trino.spi.type.BigintType;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class Route {
   private record Key(BitSet done, int step) {}
 
   private final ModelCall node;
+  private final ZoneId zone;
   private final List<SqlType> wideTypes;
   private final int inputColumns;
   private final StepOrder order;
@@ -50,6 +52,7 @@ final class Route {
 
   Route(ModelCall node, StatementContext statement, ProxyCache proxies) {
     this.node = node;
+    zone = statement.timeZone();
     wideTypes = node.wideTypes();
     inputColumns = node.input().types().size();
     order = new StepOrder(node);
@@ -149,6 +152,18 @@ final class Route {
                     .get(i)
                     .fill(wide, rows.stream().map(row -> row.answers[i]).toList()));
     return new Page(rows.size(), wide);
+  }
+
+  /** Says which row it is, if its user may be told. The row can go no further afterwards. */
+  String describe(WaitingRow row, int question) {
+    if (row.openings == null || row.stop == null) {
+      return "";
+    }
+    return FailedRow.describe(
+        row.openings[question],
+        row.stop.carried().stream().map(wideTypes::get).toList(),
+        row.stop.codec().decode(List.of(row.takeCarried())),
+        zone);
   }
 
   private Block[] allNull(int rows) {

@@ -33,6 +33,9 @@ final class WaitingRow {
   /** Where those columns are instead, if they are long and many rows wait. */
   Spool.@Nullable Entry spooled;
 
+  /** The start of each call's text, if a failure is to quote it. */
+  byte @Nullable [][] openings;
+
   /** Its calls at its stop. */
   List<CompletableFuture<Answer>> calls = List.of();
 
@@ -77,5 +80,6 @@ final class WaitingRow {
     carried = NO_COLUMNS;
     answers = NO_ANSWERS;
     calls = List.of();
+    openings = null;
   }
 }

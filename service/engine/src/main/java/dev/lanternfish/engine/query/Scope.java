@@ -110,7 +110,17 @@ public record Scope(
             models.hedging(),
             models.subBatch(),
             remaining(models.budget()),
-            caller.pieces().map(PieceLog::resumes).orElse(0)));
+            caller.pieces().map(PieceLog::resumes).orElse(0),
+            seesThroughViews()));
+  }
+
+  /** Whether the user could read all that the statement's views read for them. */
+  private boolean seesThroughViews() {
+    return activity.needs().stream()
+        .allMatch(
+            need ->
+                !(need instanceof Need.InView(var _, Need inner))
+                    || inner.isMet(caller.definitions(), principal()));
   }
 
   private ModelSettings.Budget remaining(ModelSettings.Budget budget) {

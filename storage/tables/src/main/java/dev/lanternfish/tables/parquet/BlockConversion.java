@@ -99,6 +99,16 @@ interface BlockConversion {
     };
   }
 
+  /** Doubles to floats in one loop, since an embedding has thousands. */
+  static Block narrowReals(Block block) {
+    long[] doubles = Vector.of(SqlType.REAL, block).longs();
+    int[] floats = new int[block.getPositionCount()];
+    for (int i = 0; i < floats.length; i++) {
+      floats[i] = Float.floatToRawIntBits((float) Double.longBitsToDouble(doubles[i]));
+    }
+    return new IntArrayBlock(floats.length, validity(block), floats);
+  }
+
   /** Days as ints to longs. */
   static Block widenDates(Block block) {
     IntArrayBlock days = (IntArrayBlock) block.getUnderlyingValueBlock();

@@ -58,12 +58,7 @@ record Encoding(
               BIGINT);
       case REAL ->
           new Encoding(
-              Types.optional(PrimitiveTypeName.FLOAT),
-              RealType.REAL,
-              BlockConversion.eachLong(
-                  BIGINT,
-                  RealType.REAL,
-                  bits -> Float.floatToRawIntBits((float) Double.longBitsToDouble(bits))));
+              Types.optional(PrimitiveTypeName.FLOAT), RealType.REAL, BlockConversion::narrowReals);
       case DOUBLE -> direct(PrimitiveTypeName.DOUBLE, null, DoubleType.DOUBLE);
       case NUMERIC ->
           IcebergTypes.isDecimal(type)
