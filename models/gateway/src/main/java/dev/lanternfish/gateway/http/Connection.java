@@ -18,6 +18,8 @@ interface Connection {
     void closed(Connection connection, boolean fruitless);
 
     Habits habits();
+
+    ReplyRoom room();
   }
 
   /** How many more requests the gateway lets it carry. */

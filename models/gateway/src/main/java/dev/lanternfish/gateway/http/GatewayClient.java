@@ -51,6 +51,7 @@ public final class GatewayClient implements AutoCloseable {
   private final EventLoop loop;
   private final Connector connector;
   private final Habits habits;
+  private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
   private final Duration timeout;
   private final Runnable onReady;
@@ -354,6 +355,11 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void replied() {
       reconnects.replied();
+    }
+
+    @Override
+    public ReplyRoom room() {
+      return room;
     }
 
     @Override

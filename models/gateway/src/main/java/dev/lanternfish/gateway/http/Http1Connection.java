@@ -1,8 +1,6 @@
 package dev.lanternfish.gateway.http;
 
 import dev.lanternfish.net.Transport;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -31,7 +29,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private ChannelFuture written;
   private long idleSince = System.nanoTime();
   private @Nullable HttpResponse head;
-  private ByteBuf content = Unpooled.EMPTY_BUFFER;
+  private @Nullable ReplyBody content;
   private boolean answered;
   private boolean closedByUs;
   private String closeCause = "the gateway closed the connection";
@@ -121,21 +119,31 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     }
     if (part instanceof HttpResponse response) {
       head = response;
-      content = Unpooled.buffer(0);
+      content =
+          new ReplyBody(
+              pool.room(),
+              response.headers().getInt(HttpHeaderNames.CONTENT_LENGTH),
+              exchange.maxReplyBytes,
+              () -> channel.eventLoop().execute(this::readIfAdmitted));
     }
-    if (part instanceof HttpContent chunk
-        && content.writeBytes(chunk.content()).readableBytes() > exchange.maxReplyBytes) {
+    if (!(part instanceof HttpContent chunk) || head == null || content == null) {
+      return;
+    }
+    if (content.size() + chunk.content().readableBytes() > exchange.maxReplyBytes) {
       exchange.fail(Reply.TOO_LARGE);
-    } else if (part instanceof LastHttpContent
-        && head != null
-        && head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
-      finish(exchange, head);
+    } else if (!(part instanceof LastHttpContent)) {
+      content.add(chunk.content());
+    } else if (head.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+      finish(exchange, head, content.finish(chunk.content()));
     }
+    readIfAdmitted();
   }
 
-  private void finish(Exchange exchange, HttpResponse response) {
-    byte[] body = ByteBufUtil.getBytes(content);
-    content = Unpooled.EMPTY_BUFFER;
+  private void readIfAdmitted() {
+    channel.config().setAutoRead(content == null || !content.isWaiting());
+  }
+
+  private void finish(Exchange exchange, HttpResponse response, byte[] body) {
     current = null;
     answered = true;
     idleSince = System.nanoTime();
@@ -161,6 +169,9 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (content != null) {
+      content.discard();
+    }
     pool.closed(this, !answered && !closedByUs);
     if (current != null) {
       current.arrive();

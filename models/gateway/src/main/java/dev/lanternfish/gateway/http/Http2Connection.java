@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
  * connection, it is closed instead, which ends them all at once.
  */
 final class Http2Connection extends Http2EventAdapter implements Connection {
-  private static final int RECEIVE_WINDOW = 16 << 20;
+  /**
+   * For the connection. Each stream keeps the default 64 kB until the {@link ReplyRoom} admits it.
+   */
+  private static final int RECEIVE_WINDOW = 1 << 30;
+
   private static final int BUSY_STREAMS = 128;
   private static final long LONGEST_REST = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int LATENCIES_PER_REST = 16;
@@ -53,10 +57,16 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private static final class Stream {
     final Exchange exchange;
     @Nullable Http2Headers headers;
-    @Nullable ByteBuf body;
+    @Nullable ReplyBody body;
 
     Stream(Exchange exchange) {
       this.exchange = exchange;
+    }
+
+    void discard() {
+      if (body != null) {
+        body.discard();
+      }
     }
   }
 
@@ -98,11 +108,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
         .flowController(
             new DefaultHttp2RemoteFlowController(state, new UniformStreamByteDistributor(state)));
     state.addListener(this);
-    codec =
-        Http2Codec.of(
-            state,
-            this,
-            Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(RECEIVE_WINDOW));
+    codec = Http2Codec.of(state, this, Http2Settings.defaultSettings().pushEnabled(false));
     channel.pipeline().addLast(codec, new Lifecycle());
     context = channel.pipeline().context(codec);
   }
@@ -181,7 +187,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   private void hangUp(int id) {
     Stream stream = streams.get(id);
     if (stream != null) {
-      stream.body = null;
+      stream.discard();
       hungUp.add(id);
       resetWhatMayBe();
     }
@@ -220,7 +226,11 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     if (!hungUp.isEmpty()) {
       hungUp.remove(id);
     }
-    return streams.remove(id);
+    Stream stream = streams.remove(id);
+    if (stream != null) {
+      stream.discard();
+    }
+    return stream;
   }
 
   @Override
@@ -311,15 +321,40 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       return consumed;
     }
     boolean discarded = !hungUp.isEmpty() && hungUp.contains(id);
-    int before = stream.body == null ? 0 : stream.body.readableBytes();
+    int before = stream.body == null ? 0 : stream.body.size();
     if (!discarded && before + data.readableBytes() > stream.exchange.maxReplyBytes) {
       stream.exchange.fail(Reply.TOO_LARGE);
     } else if (last) {
       finish(id, stream, data);
     } else if (!discarded) {
-      stream.body = (stream.body == null ? Unpooled.buffer(0) : stream.body).writeBytes(data);
+      ReplyBody body = body(id, stream);
+      body.add(data);
+      return body.isWaiting() ? 0 : consumed;
     }
     return consumed;
+  }
+
+  private ReplyBody body(int id, Stream stream) {
+    if (stream.body == null) {
+      Integer length =
+          stream.headers == null ? null : stream.headers.getInt(HttpHeaderNames.CONTENT_LENGTH);
+      int most = stream.exchange.maxReplyBytes;
+      stream.body =
+          new ReplyBody(
+              pool.room(), length, most, () -> channel.eventLoop().execute(() -> widen(id, most)));
+    }
+    return stream.body;
+  }
+
+  private void widen(int id, int bytes) {
+    if (state.stream(id) instanceof Http2Stream stream) {
+      try {
+        state.local().flowController().incrementWindowSize(stream, bytes);
+        channel.flush();
+      } catch (Http2Exception e) {
+        channel.pipeline().fireExceptionCaught(e);
+      }
+    }
   }
 
   private void finish(int id, Stream stream, ByteBuf tail) {
@@ -329,13 +364,13 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
       stream.exchange.fail("the reply has no status");
       return;
     }
+    byte[] body = stream.body == null ? ByteBufUtil.getBytes(tail) : stream.body.finish(tail);
     forget(id);
     answered = true;
     pool.habits().saw(headers::get);
     pool.replied();
     restNanos =
         Math.min(LONGEST_REST, (System.nanoTime() - stream.exchange.sentAt) / LATENCIES_PER_REST);
-    byte[] body = ByteBufUtil.getBytes(stream.body == null ? tail : stream.body.writeBytes(tail));
     stream.exchange.reply(Reply.of(status, headers::get, body));
   }
 
@@ -370,6 +405,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
 
   /** A request that was alone on the connection may be why it ended. */
   private void lose(Stream stream) {
+    stream.discard();
     if (shared || closedByUs) {
       stream.exchange.lose(closeCause);
     } else {

@@ -26,6 +26,7 @@ abstract class ClientFixture {
   final Queue<Call> waiting = new ArrayDeque<>();
   GatewayClient client;
   Target target;
+  volatile int maxReplyBytes = 1 << 16;
   volatile boolean mayWrite = true;
 
   @AfterEach
@@ -84,7 +85,7 @@ abstract class ClientFixture {
     Post post() {
       String body =
           "{\"model\":\"m\",\"messages\":[{\"role\":\"user\",\"content\":\"" + text + "\"}]}";
-      return new Post("chat/completions", body.getBytes(UTF_8), 1 << 16);
+      return new Post("chat/completions", body.getBytes(UTF_8), maxReplyBytes);
     }
 
     void enqueue() {

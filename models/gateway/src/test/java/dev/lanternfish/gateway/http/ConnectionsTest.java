@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
+import io.netty.buffer.Unpooled;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +124,42 @@ class ConnectionsTest extends ClientFixture {
     assertThat(call("long").ending()).isEqualTo("failed: " + Reply.TOO_LARGE);
     model.client().configure(Map.of("answer_tokens", 0));
     assertThat(call("short").ending()).contains(Answers.to("short").text());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void largeRepliesTakeTurnsAndAllArriveBesideAborts(Gateway.Http http) {
+    int tokens = 250_000;
+    maxReplyBytes = 2 << 20;
+    model.client().configure(Map.of("answer_tokens", tokens, "stalled", true));
+    connect(model.url(), http, MINUTE);
+    List<Call> calls = sendAll("long", 60);
+
+    model.client().configure(Map.of("stalled", false));
+    CompletableFuture.anyOf(
+            calls.stream().map(call -> call.ending).toArray(CompletableFuture[]::new))
+        .join();
+    abort(calls.subList(20, 40));
+
+    for (Call call : Iterables.concat(calls.subList(0, 20), calls.subList(40, 60))) {
+      assertThat(call.ending().contains(Answers.to(call.text).text(tokens))).isTrue();
+    }
+  }
+
+  @Test
+  void theRoomAdmitsOnlyWhatFits() {
+    ReplyRoom room = new ReplyRoom();
+    List<ReplyBody> bodies =
+        Stream.generate(() -> new ReplyBody(room, ReplyRoom.BYTES / 2, ReplyRoom.BYTES, () -> {}))
+            .limit(4)
+            .toList();
+    bodies.forEach(body -> body.add(Unpooled.wrappedBuffer(new byte[ReplyRoom.FREE_BYTES + 1])));
+    assertThat(bodies).map(ReplyBody::isWaiting).containsExactly(false, false, true, true);
+
+    bodies.get(2).discard();
+    bodies.get(0).finish(Unpooled.EMPTY_BUFFER);
+
+    assertThat(bodies.get(3).isWaiting()).isFalse();
   }
 
   @Test
