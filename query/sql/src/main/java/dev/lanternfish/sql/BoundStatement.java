@@ -3,6 +3,7 @@ package dev.lanternfish.sql;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,15 @@ public sealed interface BoundStatement {
       Query changes,
       List<Column> columns,
       Function<ScanSource, StoredChanges> stored)
-      implements BoundStatement {}
+      implements BoundStatement {
+    /** The columns of {@code changes} that come before the new row. */
+    public static final int FIRST_VALUE = 3;
+
+    /** Empty if rows are only deleted. */
+    public List<Term> newRow() {
+      return changes.outputs().subList(FIRST_VALUE, changes.outputs().size());
+    }
+  }
 
   /** The queries that turn stored changes into files. They call no model. */
   interface StoredChanges {

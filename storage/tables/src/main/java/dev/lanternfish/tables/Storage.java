@@ -26,6 +26,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.TableMetadata;
 
 /** A node's access to the rows of tables and files. Thread-safe; methods block. */
 public final class Storage implements Scanner, AutoCloseable {
@@ -69,6 +70,14 @@ public final class Storage implements Scanner, AutoCloseable {
     return scan.source() instanceof ScanSource.Coordinator
         ? TableStatistics.UNKNOWN
         : scanner(scan).statistics(scan);
+  }
+
+  /** For each column of a table, an id that no other column has and that a rename keeps. */
+  public List<String> columnIds(ScanSource table) {
+    TableMetadata found = metadata.table(((ScanSource.Table) table).metadataLocation());
+    return found.schema().columns().stream()
+        .map(field -> found.uuid() + "/" + field.fieldId())
+        .toList();
   }
 
   public PageSink sink(WriteTarget target) {

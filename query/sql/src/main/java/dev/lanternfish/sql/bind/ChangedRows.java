@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 record ChangedRows(Target target, Output stored, boolean mayRepeat)
     implements BoundStatement.StoredChanges {
-  private static final int FIRST_VALUE = 3;
+  private static final int FIRST_VALUE = BoundStatement.Rewrite.FIRST_VALUE;
 
   /** So many new rows can be sent to every worker, to be put in the places of the old ones. */
   private static final long MAX_REPLACED_IN_PLACE = 100_000;

@@ -95,6 +95,14 @@ final class ColumnParser {
     if (notNull || tokens.accept("drop", "not", "null")) {
       return new Alteration.SetNotNull(name, notNull);
     }
+    if (tokens.accept("reset", "(", "models", ")")) {
+      return new Alteration.SetColumnModels(name, null);
+    }
+    if (tokens.accept("set", "(", "models", "=")) {
+      String models = OptionParser.value(tokens);
+      tokens.expect(")");
+      return new Alteration.SetColumnModels(name, models);
+    }
     tokens.accept("set", "data");
     tokens.expect("type");
     SqlType type = TypeParser.type(tokens).resolve();

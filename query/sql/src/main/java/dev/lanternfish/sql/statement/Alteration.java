@@ -22,6 +22,9 @@ public sealed interface Alteration {
   /** SET NOT NULL or DROP NOT NULL. */
   record SetNotNull(String name, boolean notNull) implements Alteration {}
 
+  /** {@code ALTER COLUMN name SET (models = 'a, b')}, or with null, RESET. */
+  record SetColumnModels(String name, @Nullable String models) implements Alteration {}
+
   record SetOptions(Map<String, String> options) implements Alteration {}
 
   record SetOwner(String owner) implements Alteration {}

@@ -31,6 +31,10 @@ public final class Draft {
     return current().contains(space.key(name));
   }
 
+  public boolean isEmpty(Keyspace<?> space) {
+    return !current().containsAny(space.key(""));
+  }
+
   public <T> List<T> list(Keyspace<T> space) {
     return List.copyOf(current().list(space.key(""), space.type()).values());
   }

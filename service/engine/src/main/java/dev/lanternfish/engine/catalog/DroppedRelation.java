@@ -48,6 +48,7 @@ public record DroppedRelation(int oid, Access access, Instant dropped) {
     catalog.list(KEYSPACE).stream()
         .filter(each -> each.dropped.isBefore(time))
         .forEach(each -> catalog.remove(KEYSPACE, String.valueOf(each.oid)));
+    ColumnRule.forgetUnused(catalog);
   }
 
   private void put(Draft catalog) {

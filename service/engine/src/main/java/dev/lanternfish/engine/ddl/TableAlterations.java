@@ -1,11 +1,16 @@
 package dev.lanternfish.engine.ddl;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.ColumnRule;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.tables.Table;
@@ -13,6 +18,8 @@ import dev.lanternfish.tables.TableColumn;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** The actions of ALTER TABLE and ALTER VIEW. */
@@ -87,6 +94,7 @@ public final class TableAlterations {
             c -> new ColumnDefinition(c.name(), c.type(), set.notNull(), c.defaultSql()));
       }
       case Alteration.SetColumnType set -> setType(set);
+      case Alteration.SetColumnModels set -> setModels(set);
       case Alteration.SetOptions _ -> throw SqlException.unsupported("changing a table's options");
     }
   }
@@ -154,10 +162,53 @@ public final class TableAlterations {
         SqlState.FEATURE_NOT_SUPPORTED,
         "alter the type of column " + set.name());
     if (!column(before, set.name()).type().equals(set.type())) {
+      String oldId = columnId(set.name());
       alterColumn(
           set.name(), c -> new ColumnDefinition(c.name(), set.type(), c.notNull(), c.defaultSql()));
+      String newId = columnId(set.name());
+      scope.change(
+          catalog ->
+              catalog
+                  .get(ColumnRule.KEYSPACE, oldId)
+                  .ifPresent(
+                      rule ->
+                          catalog.put(ColumnRule.KEYSPACE, newId, rule.on(newId, relation.oid()))));
       new TableRewrites(scope).rewriteAll(before, table());
     }
+  }
+
+  private void setModels(Alteration.SetColumnModels set) {
+    String id = columnId(set.name());
+    if (relation.body() instanceof RelationEntry.Stored) {
+      scope.transaction().changeTables().relyOnColumns(relation.tableName());
+    }
+    String written = set.models();
+    scope.change(
+        catalog -> {
+          catalog.latest(relation);
+          if (written != null) {
+            Set<String> models =
+                new TreeSet<>(
+                    Splitter.on(',').trimResults().omitEmptyStrings().splitToList(written));
+            models.forEach(model -> catalog.require(Keyspace.MODELS, model));
+            String origin = relation.name() + "." + set.name();
+            catalog.put(
+                ColumnRule.KEYSPACE, id, new ColumnRule(id, relation.oid(), origin, models));
+          } else if (catalog.contains(ColumnRule.KEYSPACE, id)) {
+            catalog.remove(ColumnRule.KEYSPACE, id);
+          }
+        });
+  }
+
+  private String columnId(String name) {
+    List<String> ids = ColumnRules.columnIds(scope, relation);
+    int position =
+        Lists.transform(StatementCatalog.columns(scope, relation), ColumnDefinition::name)
+            .indexOf(name);
+    if (position < 0) {
+      throw missingColumn(name, relation.name());
+    }
+    return ids.get(position);
   }
 
   private void alterColumn(String name, Function<TableColumn, ColumnDefinition> change) {

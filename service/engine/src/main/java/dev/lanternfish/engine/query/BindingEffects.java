@@ -75,6 +75,7 @@ final class BindingEffects {
     if (!Collections.disjoint(read, insertedInto)) {
       lookUpKeys = lookUpKeys(bound);
     }
+    new ColumnRules(scope, bound).check();
     if (hasActions) {
       // Only there is each action sure to be evaluated, and just once.
       if (!LiteralRows.isListOfConstants(bound)) {

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import java.util.ArrayList;
@@ -16,11 +17,14 @@ public final class Explains {
 
   public static Result.Rows run(Scope scope, UtilityStatement.Explain explain) {
     List<String> lines =
-        explain.analyze()
-            ? analyze(scope, explain.statement())
-            : new Writes(scope)
-                .explain(new Queries(scope).binder().bind(explain.statement(), scope.parameters()));
+        explain.analyze() ? analyze(scope, explain.statement()) : plan(scope, explain.statement());
     return Result.Rows.of(COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
+  }
+
+  private static List<String> plan(Scope scope, DataStatement statement) {
+    BoundStatement bound = new Queries(scope).binder().bind(statement, scope.parameters());
+    new ColumnRules(scope, bound).check();
+    return new Writes(scope).explain(bound);
   }
 
   private static List<String> analyze(Scope scope, DataStatement statement) {

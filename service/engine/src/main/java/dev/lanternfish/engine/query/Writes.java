@@ -45,8 +45,9 @@ public final class Writes {
     if (statement instanceof DataStatement.CreateTableAs create && skips(create)) {
       return "CREATE TABLE AS";
     }
+    BoundStatement write = queries.bind(statement);
     long rows =
-        switch (queries.bind(statement)) {
+        switch (write) {
           case BoundStatement.Rows bound ->
               append(
                   create((DataStatement.CreateTableAs) statement, bound), bound.query(), Map.of());
@@ -54,6 +55,7 @@ public final class Writes {
           case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
+    new ColumnRules(scope, write).passOnTo(target(statement, write));
     scope.activity().countRows(rows);
     if (statement instanceof DataStatement.CreateTableAs create && !create.withData()) {
       return "CREATE TABLE AS";
@@ -182,6 +184,14 @@ public final class Writes {
   private Table create(DataStatement.CreateTableAs create, BoundStatement.Rows bound) {
     List<ColumnDefinition> columns = bound.columns().stream().map(ColumnDefinition::of).toList();
     return new RelationCommands(scope).createStored(name(create), columns, create.options());
+  }
+
+  private QualifiedName target(DataStatement statement, BoundStatement write) {
+    return switch (write) {
+      case BoundStatement.Rows _ -> name((DataStatement.CreateTableAs) statement);
+      case BoundStatement.Append append -> append.table().name();
+      case BoundStatement.Rewrite rewrite -> rewrite.table().name();
+    };
   }
 
   private QualifiedName name(DataStatement.CreateTableAs create) {

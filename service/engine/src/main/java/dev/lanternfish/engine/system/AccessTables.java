@@ -1,21 +1,31 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.ClusterSetting;
+import dev.lanternfish.engine.catalog.ColumnRule;
 import dev.lanternfish.engine.catalog.DefaultPrivileges;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.query.ColumnRules;
+import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.session.SessionInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The tables of the system schema about who is connected, and the rules that they are under. */
 final class AccessTables {
   private AccessTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(sessions(), defaultPrivileges(), clusterSettings());
+    return List.of(sessions(), defaultPrivileges(), clusterSettings(), columnModels());
   }
 
   private static BuiltInTable<SessionInfo> sessions() {
@@ -70,5 +80,38 @@ final class AccessTables {
                     .toList())
         .text("name", Map.Entry::getKey)
         .text("value", Map.Entry::getValue);
+  }
+
+  private record RuledColumn(RelationInfo table, String name, ColumnRule rule) {}
+
+  private static BuiltInTable<RuledColumn> columnModels() {
+    return BuiltInTable.inSystem("column_models", AccessTables::ruledColumns)
+        .text("schema_name", column -> column.table().schema())
+        .text("table_name", column -> column.table().simpleName())
+        .text("column_name", RuledColumn::name)
+        .column(
+            "models",
+            SqlType.arrayOf(SqlType.TEXT),
+            column -> column.rule().models().stream().sorted().toList())
+        .text("origin", column -> column.rule().origin());
+  }
+
+  private static List<RuledColumn> ruledColumns(Scope scope) {
+    Draft catalog = scope.catalog();
+    Set<Integer> ruled =
+        catalog.list(ColumnRule.KEYSPACE).stream()
+            .map(ColumnRule::relation)
+            .collect(Collectors.toSet());
+    List<RuledColumn> all = new ArrayList<>();
+    for (RelationInfo table : RelationInfo.where(scope, each -> ruled.contains(each.oid()))) {
+      Streams.forEachPair(
+          table.columns().stream(),
+          ColumnRules.columnIds(scope, requireNonNull(table.entry())).stream(),
+          (column, id) ->
+              catalog
+                  .get(ColumnRule.KEYSPACE, id)
+                  .ifPresent(rule -> all.add(new RuledColumn(table, column.name(), rule))));
+    }
+    return all;
   }
 }

@@ -68,6 +68,10 @@ public final class CatalogSnapshot {
     return found == null ? ABSENT : found.version();
   }
 
+  public boolean containsAny(String prefix) {
+    return !entries.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty();
+  }
+
   public boolean contains(String key) {
     return entries.containsKey(key);
   }

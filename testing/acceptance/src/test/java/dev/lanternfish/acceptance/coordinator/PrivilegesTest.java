@@ -442,4 +442,53 @@ class PrivilegesTest {
       admin.run("ALTER USER admin PASSWORD " + Sql.literal(password));
     }
   }
+
+  @Test
+  void aColumnReachesOnlyItsModelsAndSoDoItsCopies() throws Exception {
+    admin.run(
+        """
+        CREATE MODEL internal WITH (gateway = 'main', name = 'quill-small');
+        CREATE TABLE notes AS SELECT 1 AS id, 'a' AS subject, 'b'::varchar(9) AS words;
+        ALTER TABLE notes ALTER words SET (models = 'internal');
+        ALTER TABLE notes ALTER words TYPE text;
+        CREATE VIEW shouted AS SELECT id, upper(words) AS loud FROM notes;
+        ALTER TABLE notes RENAME words TO body;
+        CREATE TABLE made AS SELECT subject, ai_summarize(body, model => 'internal') AS x FROM notes;
+        CREATE TABLE inserted (x text, y text); INSERT INTO inserted SELECT loud, 'y' FROM shouted;
+        CREATE TABLE updated AS SELECT 1 AS id, '' AS x;
+        UPDATE updated SET x = body FROM notes WHERE notes.id = updated.id;
+        CREATE TABLE merged (id int, x text);
+        MERGE INTO merged USING notes ON notes.id = merged.id WHEN NOT MATCHED AND body <> '' THEN INSERT VALUES (1, body)""");
+    for (String refused :
+        List.of(
+            "SELECT ai_summarize(subject || body) FROM notes",
+            "EXPLAIN SELECT ai_embed(loud) FROM shouted JOIN numbers USING (id)",
+            "SELECT FROM notes WHERE ai_filter(to_jsonb(notes)::text, 'ok?')",
+            "SELECT ai_complete((SELECT max(body) FROM notes))",
+            "SELECT (SELECT ai_complete(body)) FROM notes",
+            "SELECT ai_agg(body, 'sum up') FROM notes",
+            "SELECT ai_complete(t) FROM (SELECT 'x' UNION SELECT lag(body) OVER () FROM notes) AS u (t)",
+            "SELECT ai_complete(word) FROM notes, regexp_split_to_table(body, ' ') AS word",
+            "WITH w AS MATERIALIZED (TABLE notes) SELECT ai_complete(a.body) FROM w a, w b",
+            """
+            WITH RECURSIVE r (n, a, b) AS (SELECT 1, body, '' FROM notes UNION ALL SELECT n + 1, '', a FROM r WHERE n < 2)
+            SELECT ai_complete(b) FROM r""",
+            "SELECT ai_complete(ai_summarize(body, model => 'internal')) FROM notes",
+            "DELETE FROM notes WHERE ai_filter(body, 'ok?')",
+            "SUBMIT JOB ruled AS CREATE TABLE ruled AS SELECT ai_complete(body) FROM notes",
+            "SELECT ai_complete(x) FROM made",
+            "SELECT ai_complete(x) FROM inserted",
+            "SELECT ai_complete(x) FROM updated",
+            "SELECT ai_complete(x) FROM merged")) {
+      assertFails(admin, refused, "42501").hasMessageContaining("notes.words");
+    }
+    admin.run("SELECT ai_complete(subject), body FROM notes WHERE body <> '' ORDER BY body");
+    admin.run("SELECT ai_complete(subject || y) FROM made, inserted; DELETE FROM made");
+    assertThat(admin.rows("SELECT table_name || '.' || column_name FROM system.column_models"))
+        .extracting(List::getFirst)
+        .containsExactlyInAnyOrder("notes.body", "made.x", "inserted.x", "updated.x", "merged.x");
+    admin.run("ALTER TABLE notes ALTER body SET (models = '')");
+    assertFails(admin, "SELECT ai_complete(body, model => 'internal') FROM notes", "42501");
+    admin.run("ALTER TABLE notes ALTER body RESET (models); SELECT ai_complete(body) FROM notes");
+  }
 }

@@ -1,0 +1,116 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.ColumnRule;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Lineage;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.tables.Storage;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Keeps columns from the models that they may not reach, and passes their rules on to copies. */
+public final class ColumnRules {
+  private final Scope scope;
+  private final Query query;
+  private final List<Term> written;
+  private final Draft catalog;
+  private final Supplier<Lineage> lineage;
+  private final Map<ScanSource, List<String>> columnIds = new HashMap<>();
+
+  ColumnRules(Scope scope, BoundStatement statement) {
+    this.scope = scope;
+    query =
+        switch (statement) {
+          case BoundStatement.Rows rows -> rows.query();
+          case BoundStatement.Append append -> append.query();
+          case BoundStatement.Rewrite rewrite -> rewrite.changes();
+        };
+    written =
+        statement instanceof BoundStatement.Rewrite rewrite ? rewrite.newRow() : query.outputs();
+    catalog = scope.caller().definitions();
+    lineage = Suppliers.memoize(() -> new Lineage(query));
+  }
+
+  /** The ids of a table's columns, in order. */
+  public static List<String> columnIds(Scope scope, RelationEntry table) {
+    Storage storage = scope.services().storage();
+    return storage.columnIds(
+        table.body() instanceof RelationEntry.External external
+            ? storage.files("iceberg", external.location(), Map.of(), ZoneOffset.UTC)
+            : scope.transaction().table(table).source());
+  }
+
+  /** Fails with 42501 if a call would send a column to a model that it does not permit. */
+  void check() {
+    if (catalog.isEmpty(ColumnRule.KEYSPACE)) {
+      return;
+    }
+    for (Term.ModelAnswer call : lineage.get().calls()) {
+      String model = call.model().name();
+      for (ColumnRule rule : rules(call)) {
+        if (!rule.models().contains(model)) {
+          throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "column %s may not be sent to model \"%s\": it permits %s"
+                  .formatted(
+                      rule.origin(),
+                      model,
+                      rule.models().isEmpty() ? "none" : String.join(", ", rule.models())));
+        }
+      }
+    }
+  }
+
+  /** Tightens the rules of the table that the statement has filled. */
+  void passOnTo(QualifiedName table) {
+    if (catalog.isEmpty(ColumnRule.KEYSPACE)) {
+      return;
+    }
+    RelationEntry target = scope.names().require(table);
+    List<String> ids = columnIds(scope, target);
+    Streams.forEachPair(
+        ids.stream(),
+        written.stream(),
+        (id, value) ->
+            rules(value).stream()
+                .filter(rule -> !rule.columnId().equals(id))
+                .reduce(ColumnRule::and)
+                .ifPresent(rule -> tighten(rule.on(id, target.oid()))));
+  }
+
+  private void tighten(ColumnRule rule) {
+    scope.change(
+        latest -> {
+          Optional<ColumnRule> old = latest.get(ColumnRule.KEYSPACE, rule.columnId());
+          ColumnRule both = old.map(other -> other.and(rule)).orElse(rule);
+          if (!old.equals(Optional.of(both))) {
+            latest.put(ColumnRule.KEYSPACE, rule.columnId(), both);
+          }
+        });
+  }
+
+  private List<ColumnRule> rules(Term value) {
+    return lineage.get().of(value).stream()
+        .filter(column -> column.source() instanceof ScanSource.Table)
+        .map(
+            column ->
+                columnIds
+                    .computeIfAbsent(column.source(), scope.services().storage()::columnIds)
+                    .get(column.position()))
+        .flatMap(id -> catalog.get(ColumnRule.KEYSPACE, id).stream())
+        .toList();
+  }
+}
