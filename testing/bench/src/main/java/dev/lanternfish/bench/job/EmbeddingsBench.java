@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.job;
 
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
@@ -36,8 +37,8 @@ public final class EmbeddingsBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    options.behavior.put("dimensions", Integer.toString(DIMENSIONS));
     try (Rig rig = new Rig(options)) {
+      rig.gateway.configure(Map.of("dimensions", DIMENSIONS));
       try (Sql sql = rig.connect()) {
         sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e')");
       }
