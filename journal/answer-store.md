@@ -1,5 +1,7 @@
 # The answer store
 
+This is the first design. [Reading through](answers-read-through.md) replaced how answers are kept on disk and loaded.
+
 ## The problem
 
 An answer must be paid for once, through the death of its owner and the loss of every disk, without the store on a

@@ -1,5 +1,7 @@
 # The keeper: whoever wins the next ledger
 
+[Votes](hold-by-votes.md) later lengthened the hold and replaced the listing, and [the proof of the secret](moving-shares.md#links) changed with the TLS library.
+
 ## The problem
 
 Someone must decide who is a member and who holds which permits. Nodes are given only a store and a secret, their disks

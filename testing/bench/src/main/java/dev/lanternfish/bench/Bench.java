@@ -3,6 +3,7 @@ package dev.lanternfish.bench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
+import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.ProxyBench;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
       JobBench.class,
       ProxyBench.class,
       NightBench.class,
+      EmbeddingsBench.class,
       StorageBench.class,
       AnalystsBench.class,
       WaitingBench.class,

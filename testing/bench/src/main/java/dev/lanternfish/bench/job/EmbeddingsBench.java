@@ -1,6 +1,5 @@
 package dev.lanternfish.bench.job;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
