@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * count what it costs. One loop runs the router, the owner and all their connections, so none of
  * them takes a lock. It opens no socket and reads no clock itself, so it can be simulated whole.
  */
-final class CallPath implements Rpc.Receiver {
-  final Accounts accounts;
-  final Ledgers ledgers;
-  final Router router;
+public final class CallPath implements Rpc.Receiver {
+  public final Accounts accounts;
+  public final Ledgers ledgers;
+  public final Router router;
 
   /** Only a worker has one. */
-  final @Nullable Owner owner;
+  public final @Nullable Owner owner;
 
-  CallPath(
+  public CallPath(
       Rpc rpc,
       Cluster cluster,
       Loop loop,
@@ -43,7 +43,7 @@ final class CallPath implements Rpc.Receiver {
     owner = worker == null ? null : new Owner(loop, flusher, cluster, accounts, worker);
   }
 
-  void dealsChanged() {
+  public void dealsChanged() {
     router.dealsChanged();
     if (owner != null) {
       owner.dealsChanged();

@@ -46,6 +46,7 @@ public abstract class Call {
   /** How often the model's context had no room for its cap. */
   int capHalvings;
 
+  RemoteModel.@Nullable Split split;
   int ownRequests;
   int lostConnections;
   int hedges;

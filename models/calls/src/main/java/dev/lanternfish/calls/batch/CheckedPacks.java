@@ -40,7 +40,7 @@ final class CheckedPacks {
 
   /** The check that a pack would be sent under. Null if the model does not pack. */
   @Nullable PackCheck check(Prompt prompt) {
-    if (model.packRows() == 1) {
+    if (model.packRows() == 1 || model.kind() == Model.Kind.EMBEDDING) {
       return null;
     }
     if (latestCheck == null || latestCheck.isRejected() || prompt != latestPrompt) {

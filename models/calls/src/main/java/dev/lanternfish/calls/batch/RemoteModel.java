@@ -15,6 +15,7 @@ import java.util.Map;
 public final class RemoteModel {
   private static final int REMEMBERED_QUESTIONS = 100;
   private static final double NEWEST = 1.0 / 16;
+  private static final int SPLITS_TO_LEARN = 3;
 
   private final Provider provider = Providers.create();
   private final Map<ModelFunction, Habits> habits = new EnumMap<>(ModelFunction.class);
@@ -24,6 +25,8 @@ public final class RemoteModel {
           .<List<Object>, PackCheck>build()
           .asMap();
   private int embeddingInputs = 256;
+  private int largestAnswered;
+  private int tooLarge;
 
   /** Running means for one function, from which a new call site starts. */
   static final class Habits {
@@ -63,6 +66,29 @@ public final class RemoteModel {
 
   int groupLimit(Model model) {
     return model.kind() == Model.Kind.EMBEDDING ? embeddingInputs : Math.max(1, model.packRows());
+  }
+
+  /** A batch that was refused for no stated reason, until its inputs are answered in parts. */
+  final class Split {
+    private final int size;
+    private int unanswered;
+
+    Split(int size) {
+      this.size = size;
+      unanswered = size;
+    }
+
+    /** If none of them was bad, and no batch so large has worked, it was too large. */
+    void answered() {
+      if (--unanswered == 0 && size > largestAnswered && ++tooLarge >= SPLITS_TO_LEARN) {
+        tooLarge = 0;
+        refusedInputs(size);
+      }
+    }
+  }
+
+  void answeredInputs(int count) {
+    largestAnswered = Math.max(largestAnswered, count);
   }
 
   void refusedInputs(int count) {

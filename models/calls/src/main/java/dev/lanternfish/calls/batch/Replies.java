@@ -107,6 +107,10 @@ final class Replies {
     if (monitor.refused(batch, cause, detail, now)) {
       standDown.run();
     }
+    if (batch.calls.size() > 1) {
+      RemoteModel.Split split = remote.new Split(batch.calls.size());
+      batch.calls.forEach(call -> call.split = split);
+    }
     var charge = new Result.Failure(Reason.INVALID_INPUT, cause);
     blame.suspect(batch.calls, charge, true, Duration.ZERO, now);
   }
@@ -138,6 +142,7 @@ final class Replies {
 
   private void deliver(Batch batch, Outcome.Answered answered) {
     checkState(answered.results().size() == batch.calls.size(), "a reply does not fit its request");
+    remote.answeredInputs(batch.calls.size());
     BitSet withheld = packs.withheld(batch, answered.results());
     for (int i = withheld.nextClearBit(0);
         i < batch.calls.size();
@@ -146,6 +151,9 @@ final class Replies {
       switch (answered.results().get(i)) {
         case Result.Value value -> {
           monitor.gotValue(requireNonNull(call.askedIn));
+          if (call.split != null) {
+            call.split.answered();
+          }
           call.answered(value, answered.servedBy());
         }
         case Result.Failure failure -> blame.fail(call, failure);

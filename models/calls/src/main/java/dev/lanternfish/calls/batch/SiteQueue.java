@@ -124,6 +124,11 @@ public final class SiteQueue {
     return calls.queued.size();
   }
 
+  /** At most how many requests need a budget now. */
+  public int demand() {
+    return backlog() + (isProbeDue(loop.nanos()) ? 1 : 0);
+  }
+
   /** Takes a call that has no stored answer. */
   public void submit(Call call, long now) {
     checkState(call.state == Call.State.NEW && !closed, "a call was submitted out of turn");

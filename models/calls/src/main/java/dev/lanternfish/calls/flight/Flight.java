@@ -30,8 +30,8 @@ final class Flight {
 
   /** One ask. It hears one of the last two, unless it leaves first. */
   interface Waiter {
-    /** A request for it has left, at that time or before it came. */
-    void departed(long sentAt);
+    /** A request for it has left, perhaps before it came. */
+    void departed();
 
     void answer(Result result, Frame.Source source);
 
@@ -98,7 +98,7 @@ final class Flight {
     }
     interest.waiters.add(waiter);
     if (interest.state() != Call.State.NEW && interest.state() != Call.State.QUEUED) {
-      waiter.departed(lastSentAt);
+      waiter.departed();
     }
     return interest;
   }
@@ -205,7 +205,7 @@ final class Flight {
         site.fed().accept(now);
         site.queue().submit(this, now);
         if (state() == State.SENT) {
-          waiters.forEach(waiter -> waiter.departed(lastSentAt));
+          waiters.forEach(Waiter::departed);
         }
       }
     }
@@ -243,7 +243,7 @@ final class Flight {
       for (Interest interest : interests) {
         interest.site.queue().follow(interest);
         for (Waiter waiter : interest.waiters) {
-          waiter.departed(now);
+          waiter.departed();
         }
       }
     }

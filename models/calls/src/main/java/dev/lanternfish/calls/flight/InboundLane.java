@@ -66,12 +66,12 @@ final class InboundLane {
     this.site = site;
   }
 
-  void ask(int askId, Flight flight, long now) {
+  void ask(int askId, Flight flight) {
     Site own = requireNonNull(site);
     if (prompt == null) {
       prompt = own.queue().prompt(requireNonNull(question));
     }
-    Ask ask = new Ask(askId, own.share(), now);
+    Ask ask = new Ask(askId, own.share());
     asks.put(askId, ask);
     ask.interest = flight.join(own, prompt, ask);
   }
@@ -147,14 +147,12 @@ final class InboundLane {
   private final class Ask implements Flight.Waiter {
     private final int id;
     private final Room.Share share;
-    private final long since;
     private Flight.@Nullable Interest interest;
-    private int queueMillis = -1;
+    private boolean hasDeparted;
 
-    Ask(int id, Room.Share share, long now) {
+    Ask(int id, Room.Share share) {
       this.id = id;
       this.share = share;
-      since = now;
       share.hold(ASK_BYTES);
     }
 
@@ -164,9 +162,9 @@ final class InboundLane {
 
     /** The asker tops up its queue by these, so they are urgent when little is queued. */
     @Override
-    public void departed(long sentAt) {
-      if (queueMillis < 0) {
-        queueMillis = Math.clamp((sentAt - since) / 1_000_000, 0, Integer.MAX_VALUE);
+    public void departed() {
+      if (!hasDeparted) {
+        hasDeparted = true;
         departed++;
         link.flush(InboundLane.this, ++heldDepartures, asks.size() - departed);
       }
@@ -175,9 +173,7 @@ final class InboundLane {
     @Override
     public void answer(Result result, Frame.Source source) {
       end();
-      link.answer(
-          new Frame.Answered(InboundLane.this.id, id, source, Math.max(0, queueMillis), result),
-          share);
+      link.answer(new Frame.Answered(InboundLane.this.id, id, source, result), share);
       link.flush(InboundLane.this, ++heldFrames, asks.size());
     }
 
@@ -196,7 +192,7 @@ final class InboundLane {
       boolean waited = asks.remove(id, this);
       checkState(waited, "an ask ended twice");
       share.hold(-ASK_BYTES);
-      departed -= queueMillis < 0 ? 0 : 1;
+      departed -= hasDeparted ? 1 : 0;
     }
   }
 }

@@ -100,12 +100,8 @@ final class OwnedStatement implements Account.Spender {
   }
 
   @Override
-  public long backlog() {
-    long backlog = 0;
-    for (Site site : sites.values()) {
-      backlog += site.queue().backlog();
-    }
-    return backlog;
+  public long demand() {
+    return sites.values().stream().mapToLong(site -> site.queue().demand()).sum();
   }
 
   @Override
@@ -146,7 +142,8 @@ final class OwnedStatement implements Account.Spender {
 
     @Override
     public boolean hasRunDry(long now) {
-      return now - fedAt > DRY_AFTER && backlog() == 0;
+      return now - fedAt > DRY_AFTER
+          && sites.values().stream().allMatch(each -> each.queue().backlog() == 0);
     }
 
     @Override

@@ -79,9 +79,8 @@ public final class Owner {
 
   public void receive(Link from, List<Frame> frames) {
     AskerLink link = links.computeIfAbsent(from, _ -> new AskerLink(from, loop, flusher));
-    long now = loop.nanos();
     for (Frame frame : frames) {
-      receive(link, (Frame.ToOwner) frame, now);
+      receive(link, (Frame.ToOwner) frame);
     }
   }
 
@@ -91,11 +90,11 @@ public final class Owner {
     }
   }
 
-  private void receive(AskerLink link, Frame.ToOwner frame, long now) {
+  private void receive(AskerLink link, Frame.ToOwner frame) {
     switch (frame) {
       case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
-          ask(link.lane(lane), id, key, text, now);
-      case Frame.Peek(int lane, int id, CallKey key) -> ask(link.lane(lane), id, key, null, now);
+          ask(link.lane(lane), id, key, text);
+      case Frame.Peek(int lane, int id, CallKey key) -> ask(link.lane(lane), id, key, null);
       case Frame.Open open -> link.lanes.put(open.lane(), new InboundLane(open, link));
       case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
       case Frame.Withdraw(int lane, int id) -> link.lane(lane).withdraw(id);
@@ -116,7 +115,7 @@ public final class Owner {
     }
   }
 
-  private void ask(InboundLane lane, int id, CallKey key, @Nullable Slice text, long now) {
+  private void ask(InboundLane lane, int id, CallKey key, @Nullable Slice text) {
     if (lane.site() == null) {
       statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
     }
@@ -142,7 +141,7 @@ public final class Owner {
       lane.giveBack(id, true);
       return;
     }
-    lane.ask(id, flight, now);
+    lane.ask(id, flight);
   }
 
   private OwnedStatement admit(StatementContext context) {

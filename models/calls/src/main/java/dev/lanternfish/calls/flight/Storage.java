@@ -16,9 +16,7 @@ public interface Storage {
   boolean hasRoom();
 
   /** The space that was first offered under a key, anywhere in the cluster. It never fails. */
-  default CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
-    return CompletableFuture.completedFuture(offered);
-  }
+  CompletableFuture<VectorSpace> fix(String key, VectorSpace offered);
 
   static Storage of(AnswerStore store, ObjectStore objects) {
     VectorSpaces spaces = new VectorSpaces(objects);

@@ -25,7 +25,7 @@ public final class Account {
   /** The owner's side of the statement. */
   public interface Spender {
     /** How many requests wait to be sent. */
-    long backlog();
+    long demand();
 
     /** It may have a lease, budget or hedges that it lacked. */
     void resume();
@@ -144,7 +144,7 @@ public final class Account {
 
   Reports.Report report() {
     List<Reports.Site> sites = new ArrayList<>();
-    long waiting = spender == null ? 0 : spender.backlog();
+    long waiting = spender == null ? 0 : spender.demand();
     for (Tally tally : tallies.values()) {
       sites.add(tally.report());
       waiting += tally.hedgesDue();

@@ -43,8 +43,7 @@ public sealed interface Frame {
 
   record Ping() implements ToOwner {}
 
-  record Answered(int lane, int id, Source source, int queueMillis, Result result)
-      implements ToLane {}
+  record Answered(int lane, int id, Source source, Result result) implements ToLane {}
 
   /** Gives an ask back. With {@code busy}, the lane should keep fewer open for a while. */
   record Returned(int lane, int id, boolean busy) implements ToLane {}

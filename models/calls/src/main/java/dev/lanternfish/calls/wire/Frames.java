@@ -80,8 +80,7 @@ public final class Frames {
             answered.result() instanceof Result.Value ? Tag.VALUE : Tag.ROW_FAILURE,
             answered.lane())
         .writeInt(answered.id())
-        .writeByte(answered.source().ordinal())
-        .writeInt(answered.queueMillis());
+        .writeByte(answered.source().ordinal());
     switch (answered.result()) {
       case Result.Value(byte[] value) -> bytes(out, value);
       case Result.Failure(Answer.Reason reason, String message) ->
@@ -107,7 +106,6 @@ public final class Frames {
               lane,
               in.readInt(),
               SOURCES[in.readByte()],
-              in.readInt(),
               tag == Tag.VALUE
                   ? new Result.Value(bytes(in))
                   : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in)));

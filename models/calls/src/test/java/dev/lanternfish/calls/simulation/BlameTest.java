@@ -1,0 +1,252 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row fails only on evidence, and a statement only when nothing works. */
+class BlameTest extends Simulated {
+  @ParameterizedTest
+  @CsvSource({
+    "500, 0.3, 0.3",
+    "500, 0.5, 10",
+    "500, 0.9, 0.3",
+    "500, 0.99, 3",
+    "400, 0.5, 10",
+    "400, 0.9, 0.3",
+    "401, 0.5, 0.3",
+    "403, 0.9, 3",
+    "404, 0.2, 0.3",
+    "503, 0.75, 0.3",
+    "0, 0.05, 3"
+  })
+  void aPartialOutageFailsNoGoodRow(int status, double share, double latency) {
+    gateway.medianSeconds = latency;
+    gateway.failStatus = status;
+    Run job = world.job(with(rows("row", 8000), "HTTP400", "HTTP500")).start();
+    world.time.run(3);
+    gateway.failShare = share;
+    world.time.run(40);
+    gateway.failShare = 0;
+
+    job.finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP400", "HTTP401", "HTTP403", "HTTP404", "HTTP302", "HTTP500", "HTTP503", "HANGUP"
+      })
+  void oneTextThatAlwaysFailsCostsThatRowAloneEvenWhenItIsTheFirstAsked(String bad) {
+    world.query(List.of(bad)).finish().assertRight();
+    assertThat(gateway.arrivals).hasSizeLessThan(25);
+
+    for (int run = 0; run < 2; run++) {
+      world.job(with(rows("row", 2000), bad)).finish().assertRight();
+    }
+  }
+
+  @Test
+  void badRowsAmongGoodOnesNeedNoProbeAndFewTries() {
+    List<String> texts =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> (i % 100 == 0 && i < 10_000 ? "HTTP400 " : "row ") + i)
+            .toList();
+    gateway.medianSeconds = 2;
+
+    world.job(texts).finish().assertRight();
+
+    assertThat(gateway.arrivals)
+        .noneMatch(Service.Arrival::isProbe)
+        .hasSizeLessThan(20_000 + 100 * 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 402, 403, 404})
+  void refusalsOfEverythingInMidJobFailItAndBlameNoRow(int status) {
+    Run job = world.job(rows("row", 10_000)).start();
+    world.time.run(2);
+    gateway.failShare = 1;
+    gateway.failStatus = status;
+
+    job.finish().assertRightSoFar();
+
+    assertThat(job.error).hasMessageContaining("HTTP " + status);
+    assertThat(job.seconds).isLessThan(15);
+  }
+
+  @Test
+  void creditThatIsToppedUpBlamesNoRowThatFailedMeanwhile() {
+    Run job = world.job(rows("row", 10_000)).start();
+    gateway.failStatus = 400;
+    for (int i = 0; i < 20; i++) {
+      gateway.failShare = i % 2 == 0 ? 1 : 0;
+      world.time.run(i % 2 == 0 ? 1.5 : 0.4);
+    }
+
+    job.finish().assertRight();
+  }
+
+  @Test
+  void anOutageCostsAProbeASecondAndTheJobSaysWhatItWaitsFor() {
+    Run job = world.job(rows("row", 10_000)).start();
+    gateway.failShare = 1;
+    world.time.run(5);
+    int before = gateway.arrivals.size();
+    world.time.run(600);
+
+    assertThat(gateway.arrivals.size() - before).isLessThanOrEqualTo(3 * 600);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("gateway \"main\"", "HTTP 500");
+    gateway.failShare = 0;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aLimiterThatAnswers503SlowsTheCluster() {
+    gateway.failShare = 0.5;
+    gateway.failStatus = 503;
+
+    world.job(rows("row", 2000)).finish().assertRight();
+
+    assertThat(world.quota().refusals).isGreaterThan(1500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aWorkerWithAStaleKeyStandsDown(int owners) {
+    world.control.mostOwners = owners;
+    world.control.deal();
+    gateway.staleWorkers.add("worker-0");
+
+    world.query(rows("few", 10)).finish().assertRight();
+    world.job(rows("row", 50_000)).with(run -> run.window = 2000).finish().assertRight();
+  }
+
+  @Test
+  void aKeyThatIsStaleEverywhereFailsAQueryWithoutTryingEveryWorker() {
+    start(20, new Quota(50, 0, 0, 0));
+    world.control.mostOwners = 1;
+    world.control.deal();
+    world.workers.forEach(worker -> gateway.staleWorkers.add(worker.member.name()));
+
+    Run query = world.query(List.of("row")).finish();
+
+    assertThat(query.error).hasMessageContaining("refused the API key");
+    assertThat(query.seconds).isLessThan(6);
+  }
+
+  @Test
+  void aSiteWhoseRowsAllFailFailsItsStatement() {
+    gateway.cutsEveryAnswer = true;
+
+    assertThat(world.job(rows("row", 120)).finish().error)
+        .hasMessageContaining("inputs in a row failed");
+    assertThat(world.job(rows("more", 100_000)).finish().error).hasMessageContaining("in a row");
+    assertThat(gateway.arrivals).hasSizeLessThan(2000);
+  }
+
+  @Test
+  void soDoesOneWhoseRowsAllFailFromSomePointOn() {
+    Run job = world.job(rows("row", 100_000)).start();
+    world.time.run(5);
+    gateway.cutsEveryAnswer = true;
+
+    assertThat(job.finish().error).hasMessageContaining("inputs in a row failed");
+    assertThat(gateway.arrivals).hasSizeLessThan(8000);
+  }
+
+  @Test
+  void lastNightsFailedRowsMayFailAgain() {
+    assertThat(world.job(rows("REFUSED", 500)).finish().error).hasMessageContaining("in a row");
+
+    world.job(rows("row", 10)).finish().assertRight();
+    world.job(rows("REFUSED", 500)).finish().assertRight();
+  }
+
+  @Test
+  void failuresThatComeBackFirstAreNotARun() {
+    start(3, new Quota(10_000, 0, 0, 0));
+    gateway.medianSeconds = 10;
+
+    world
+        .job(
+            IntStream.range(0, 20_000).mapToObj(i -> (i % 20 == 0 ? "LONG " : "row ") + i).toList())
+        .finish()
+        .assertRight();
+  }
+
+  @Test
+  void aBilledFailureIsBoughtOnceInARunAndAgainInTheNext() {
+    List<String> texts = IntStream.range(0, 5000).mapToObj(i -> "REFUSED " + i % 10).toList();
+    Consumer<Run> job = run -> run.id = "job";
+    world
+        .job(texts)
+        .with(job)
+        .with(run -> run.window = 16)
+        .with(run -> run.sites = 3)
+        .finish()
+        .assertRight();
+    world.kill(world.workers.getFirst());
+    world.job(texts).with(job).finish().assertRight();
+    assertThat(gateway.arrivals).hasSize(10);
+
+    world.job(texts).with(job).with(run -> run.resumes = 1).finish().assertRight();
+    assertThat(gateway.arrivals).hasSize(20);
+  }
+
+  @Test
+  void aCutOffUnderOneCapIsNothingToAStatementWithALargerOne() {
+    gateway.answerTokens = _ -> 50;
+    Run small = world.job(List.of("row")).with(run -> run.maxOutputTokens = 10).start();
+    world.time.run(0.1);
+    world.query(List.of("row")).finish().assertRight();
+    assertThat(small.finish().outcomes.get("row")).isInstanceOf(Answer.RowFailure.class);
+
+    Run replay =
+        world
+            .job(List.of("row"))
+            .with(run -> run.id = small.id)
+            .with(run -> run.maxOutputTokens = 10);
+    assertThat(replay.finish().outcomes).isEqualTo(small.outcomes);
+    assertThat(gateway.arrivals).hasSize(2);
+  }
+
+  @Test
+  void aTokenLimitThatIsTooLowOnlyDelaysRows() {
+    Run job = world.job(rows("row", 5000)).start();
+    world.time.run(1);
+    Quota usual = world.quota().quota;
+    world.quota().quota = new Quota(1000, 0, 200, 0);
+    world.time.run(60);
+
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("tokens_per_minute");
+    assertThat(world.query(List.of("mine")).finish().error)
+        .hasMessageContaining("tokens_per_minute");
+    world.quota().quota = usual;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aLimitOnTheInputsOfABatchIsLearnedWithoutItsWording() {
+    gateway.mostInputs = 100;
+
+    world
+        .job(rows("row", 50_000))
+        .with(run -> run.function = ModelFunction.EMBED)
+        .with(run -> run.window = 3000)
+        .finish()
+        .assertRight();
+
+    assertThat(gateway.arrivals.stream().filter(each -> each.status != 200)).hasSizeLessThan(60);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who shares an answer and who pays for it, and gateways that go away or change their model. */
+class GatewaysTest extends Simulated {
+  private static final List<String> TEXTS = rows("row", 100);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theFallbackIsUsedOnlyWhileTheFirstGatewayIsDown(boolean unreachable) {
+    List<String> texts = rows("row", 60_000);
+    Run job =
+        world.job(texts).with(run -> run.fallback = true).with(run -> run.window = 2000).start();
+    world.time.run(3);
+    assertThat(world.spare.arrivals).isEmpty();
+
+    gateway.unreachable = unreachable;
+    gateway.failShare = 1;
+    world.query(rows("mine", 5)).with(run -> run.fallback = true).finish().assertRight();
+    world.time.run(20);
+    assertThat(world.spare.arrivals).hasSizeGreaterThan(15_000);
+
+    gateway.unreachable = false;
+    gateway.failShare = 0;
+    world.time.run(12);
+    int borrowed = world.spare.arrivals.size();
+    job.finish().assertRight();
+    assertThat(world.spare.arrivals).hasSize(borrowed);
+    assertThat(world.query(texts).finish().assertRight().stats().calls()).isZero();
+  }
+
+  @Test
+  void aJobWhoseGatewayIsDroppedFailsAndSaysSo() {
+    Run job = world.job(rows("row", 10_000)).start();
+    world.time.run(1);
+    world.control.dropped.add("main");
+    world.control.deal();
+
+    assertThat(job.finish().error).hasMessageContaining("gateway \"main\" was dropped");
+  }
+
+  @Test
+  void answersCanBeKeptToEachUser() {
+    for (String user : List.of("ana", "bo", "ana")) {
+      world
+          .query(TEXTS)
+          .with(run -> run.user = user)
+          .with(run -> run.sharing = Model.Sharing.USER)
+          .finish()
+          .assertRight();
+    }
+
+    assertThat(gateway.arrivals).hasSize(200);
+  }
+
+  @Test
+  void withoutReuseEachRowIsAskedEvenAtTemperatureZero() {
+    world
+        .query(Collections.nCopies(20, "same"))
+        .with(run -> run.reuseAnswers = false)
+        .finish()
+        .assertRight();
+
+    assertThat(gateway.arrivals).hasSize(20);
+  }
+
+  @Test
+  void aSharerPaysForTheAnswersOfASenderThatLeft() {
+    gateway.medianSeconds = 5;
+    Run sender = world.query(TEXTS).start();
+    world.time.run(0.5);
+    Run sharer = world.query(TEXTS).start();
+    world.time.run(0.5);
+    sender.cancel();
+    sharer.finish().assertRight();
+
+    assertThat(gateway.arrivals).hasSize(100);
+    assertThat(world.daily.inputTokens())
+        .isEqualTo(gateway.arrivals.stream().mapToLong(each -> each.inputTokens).sum());
+    assertThat(sharer.stats().outputTokens()).isEqualTo(500);
+  }
+
+  @Test
+  void abandonedRequestsAreBilled() {
+    gateway.medianSeconds = 5;
+    Run query = world.query(TEXTS).start();
+    world.time.run(0.5);
+    query.cancel();
+    query.finish();
+
+    assertThat(world.daily.inputTokens())
+        .isPositive()
+        .isEqualTo(gateway.arrivals.stream().mapToLong(each -> each.inputTokens).sum());
+  }
+
+  @Test
+  void aCostLimitRefusesAModelWithoutPricesButNotItsStoredAnswers() {
+    Consumer<Run> limited =
+        run -> run.budget = new ModelSettings.Budget(Long.MAX_VALUE, Long.MAX_VALUE, 5);
+    assertThat(world.query(TEXTS).with(run -> run.price = 0).with(limited).finish().error)
+        .hasMessageContaining("no input_price");
+    assertThat(gateway.arrivals).isEmpty();
+
+    world.query(TEXTS).with(run -> run.price = 0).finish().assertRight();
+    world.query(TEXTS).with(run -> run.price = 0).with(limited).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void vectorsOfAnotherModelOrSizeAreNeverMixedWithTheStoredOnes(boolean size) {
+    Consumer<Run> embed = run -> run.function = ModelFunction.EMBED;
+    world.query(List.of("my parcel")).with(embed).finish().assertRight();
+    List.copyOf(world.workers).forEach(world::kill);
+    world.addWorker();
+    gateway.dimensions = size ? 8 : 4;
+    gateway.servedBy = size ? "quill-1" : "quill-2";
+
+    assertThat(world.query(List.of("my password")).with(embed).finish().error)
+        .hasMessageContaining("CLEAR MODEL CACHE");
+
+    gateway.dimensions = 4;
+    gateway.servedBy = "quill-1";
+    assertThat(
+            world.query(List.of("my password")).with(embed).finish().assertRight().stats().calls())
+        .isOne();
+  }
+
+  @Test
+  void answersWaitForASlowLinkWithinBounds() {
+    gateway.dimensions = 1536;
+    world.network.bytesPerSecond = 2e6;
+    world.quota().quota = new Quota(10, 0, 0, 0);
+    for (int pass = 0; pass < 2; pass++) {
+      Run job =
+          world.job(rows("row", 30_000)).with(run -> run.function = ModelFunction.EMBED).start();
+      while (!job.hasEnded()) {
+        world.time.run(0.1);
+        assertThat(world.bufferedBytes()).isLessThan(3 * World.MEMORY_BYTES / 2);
+      }
+      job.assertRight();
+    }
+
+    assertThat(world.network.mostQueuedBytes).isLessThan(2 << 20);
+  }
+}

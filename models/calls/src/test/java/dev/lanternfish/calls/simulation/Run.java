@@ -1,0 +1,209 @@
+package dev.lanternfish.calls.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.calls.spending.Ledgers;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
+import io.airlift.slice.Slices;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement: it asks about its texts as an operator would, and keeps the outcomes. */
+final class Run {
+  final List<String> texts;
+  final boolean job;
+  final Map<String, Answer> outcomes = new HashMap<>();
+
+  // Options, to set before it starts.
+  String id;
+  String user = "ana";
+  int resumes;
+  ModelFunction function = ModelFunction.SUMMARIZE;
+  List<String> arguments = List.of();
+  int packRows = 1;
+  int maxOutputTokens;
+  double price = 1;
+  boolean hedging;
+  boolean fallback;
+  boolean reuseAnswers = true;
+  Model.Sharing sharing = Model.Sharing.ALL;
+  ModelSettings.Budget budget = ModelSettings.Budget.UNLIMITED;
+  long maxHedges = Long.MAX_VALUE;
+  int window = Integer.MAX_VALUE;
+
+  /** The rows go to so many call sites in turn. */
+  int sites = 1;
+
+  @Nullable Throwable error;
+  int answered;
+  double seconds;
+  ModelCaller caller;
+  Ledgers.Open ledger;
+  final List<CompletableFuture<Answer>> asks = new ArrayList<>();
+  private final World world;
+  private StatementLeases.Grant grant;
+  private Model model;
+  private double startedAt;
+  private boolean ending;
+  private boolean settled;
+
+  Run(World world, String id, boolean job, List<String> texts) {
+    this.world = world;
+    this.id = id;
+    this.job = job;
+    this.texts = texts;
+  }
+
+  static List<String> rows(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + " " + i).toList();
+  }
+
+  Run with(Consumer<Run> options) {
+    options.accept(this);
+    return this;
+  }
+
+  Run start() {
+    var settings =
+        new ModelSettings(
+            ModelSettings.ErrorPolicy.NULL, true, hedging, 16, budget, resumes, false);
+    var context =
+        new StatementContext(id, "coordinator", user, job, Instant.EPOCH, ZoneOffset.UTC, settings);
+    model =
+        new Model(
+            "small",
+            world.gateway("main"),
+            fallback ? world.gateway("spare") : null,
+            function.modelKind(),
+            "quill",
+            new Model.Prices(price, price, price),
+            0.0,
+            Model.NO_PARAMETERS,
+            maxOutputTokens,
+            packRows,
+            Model.StructuredOutput.SCHEMA,
+            true,
+            reuseAnswers,
+            sharing,
+            Duration.ofDays(30),
+            0,
+            Model.Origin.NONE);
+    startedAt = world.time.seconds();
+    grant = world.control.grant(id);
+    ledger = world.coordinator.path.ledgers.open(context, maxHedges);
+    caller = world.coordinator.path.router.caller(context);
+    askMore();
+    return this;
+  }
+
+  /** Starts it if need be, and runs the world until it has ended. */
+  Run finish() {
+    if (caller == null) {
+      start();
+    }
+    assertThat(world.time.runUntil(() -> settled, 600))
+        .as("%s ends; it has %d of %d rows", id, answered, texts.size())
+        .isTrue();
+    return this;
+  }
+
+  boolean hasEnded() {
+    return settled;
+  }
+
+  CallSite site(int id) {
+    return new CallSite(id, function, model);
+  }
+
+  CallStats stats() {
+    return ledger.bySite().values().stream().reduce(CallStats.ZERO, CallStats::plus);
+  }
+
+  /** Every good row has its own answer, and every bad one has failed. */
+  Run assertRight() {
+    assertThat(error).as("the error of " + id).isNull();
+    assertThat(answered).isEqualTo(texts.size());
+    assertRightSoFar();
+    return this;
+  }
+
+  void assertRightSoFar() {
+    outcomes.forEach(
+        (text, outcome) -> {
+          if (Service.isBad(text)) {
+            assertThat(outcome).as(text).isInstanceOf(Answer.RowFailure.class);
+          } else if (outcome instanceof Answer.Value(List<?> vector)) {
+            assertThat(vector.getFirst()).as(text).isEqualTo((double) Service.firstNumberFor(text));
+          } else {
+            assertThat(outcome)
+                .as("the answer to " + text)
+                .isEqualTo(new Answer.Value(Service.answerTo(text)));
+          }
+        });
+  }
+
+  void cancel() {
+    end(new CancellationException());
+  }
+
+  private void askMore() {
+    while (!ending && asks.size() < texts.size() && asks.size() - answered < window) {
+      int row = asks.size();
+      String text = texts.get(row);
+      var asked =
+          caller.ask(
+              site(row % sites),
+              Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream()).toList(),
+              row);
+      asks.add(asked);
+      asked.whenComplete(
+          (answer, failure) -> world.time.after(0, () -> took(text, answer, failure)));
+    }
+    if (answered == texts.size()) {
+      end(null);
+    }
+  }
+
+  private void took(String text, Answer answer, @Nullable Throwable failure) {
+    if (failure != null) {
+      end(failure);
+      return;
+    }
+    answered++;
+    Answer earlier = outcomes.putIfAbsent(text, answer);
+    assertThat(earlier == null || earlier.getClass() == answer.getClass())
+        .as("one outcome for " + text)
+        .isTrue();
+    askMore();
+  }
+
+  private void end(@Nullable Throwable failure) {
+    if (!ending) {
+      ending = true;
+      error = failure;
+      seconds = world.time.seconds() - startedAt;
+      caller.close();
+      grant.close();
+      ledger.settle().thenRun(() -> settled = true);
+    }
+  }
+}

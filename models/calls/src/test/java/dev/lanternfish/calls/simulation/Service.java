@@ -1,0 +1,295 @@
+package dev.lanternfish.calls.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.calls.send.Transmitter;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.gateway.http.Exchange;
+import dev.lanternfish.gateway.http.GatewayClient;
+import dev.lanternfish.gateway.http.Post;
+import dev.lanternfish.gateway.http.Reply;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway that reads and writes the real API, and keeps its own books. A text that starts with a
+ * word of {@link #BAD_WORDS} always fails in that way.
+ */
+final class Service {
+  static final List<String> BAD_WORDS =
+      List.of("REFUSED", "CUTOFF", "LONG", "HTTP400", "HTTP403", "HTTP500", "HANGUP");
+
+  /** In place of a status: the gateway closes the connection. */
+  static final int HANG_UP = 0;
+
+  /** One request, as the gateway saw it. */
+  static final class Arrival {
+    final String worker;
+    final List<String> texts;
+    final int cap;
+    final long at;
+    long inputTokens;
+    long outputTokens;
+    int status = 200;
+
+    /** When its sender read the reply, if it did. */
+    long readAt = Long.MAX_VALUE;
+
+    Arrival(String worker, List<String> texts, int cap, long at) {
+      this.worker = worker;
+      this.texts = texts;
+      this.cap = cap;
+      this.at = at;
+    }
+
+    @Override
+    public String toString() {
+      return status + " at " + at / 1_000_000;
+    }
+
+    boolean isProbe() {
+      return texts.getFirst().equals("Reply with OK.");
+    }
+
+    boolean wasRead() {
+      return readAt != Long.MAX_VALUE;
+    }
+  }
+
+  final List<Arrival> arrivals = new ArrayList<>();
+  final Set<String> staleWorkers = new HashSet<>();
+  double medianSeconds = 0.3;
+  double tailShare;
+  double failShare;
+  int failStatus = 500;
+  boolean unreachable;
+  boolean cutsEveryAnswer;
+  int mostInputs = Integer.MAX_VALUE;
+  int dimensions = 4;
+  String servedBy = "quill-1";
+  double tokensPerByte = 0.25;
+  ToIntFunction<String> answerTokens = _ -> 5;
+  int open;
+  int mostOpen;
+
+  /** A planted bug: a reply goes to the request that came before. */
+  boolean mixesUpReplies;
+
+  private final Timeline time;
+
+  Service(Timeline time) {
+    this.time = time;
+  }
+
+  static boolean isBad(String text) {
+    return text.startsWith("HTTP") || BAD_WORDS.stream().anyMatch(text::startsWith);
+  }
+
+  static String answerTo(String text) {
+    return "answer " + text.hashCode();
+  }
+
+  static float firstNumberFor(String text) {
+    return 1 + Math.floorMod(text.hashCode(), 1_000_000);
+  }
+
+  long requestsFor(String text) {
+    return arrivals.stream().filter(arrival -> arrival.texts.contains(text)).count();
+  }
+
+  Transmitter connect(String worker, Loop loop) {
+    return new Client(worker, loop);
+  }
+
+  private int statusOf(Arrival arrival) {
+    if (staleWorkers.contains(arrival.worker)) {
+      return 401;
+    }
+    if (time.random.nextDouble() < failShare) {
+      return failStatus;
+    }
+    for (String text : arrival.texts) {
+      if (text.startsWith("HTTP")) {
+        return Integer.parseInt(text.substring(4, 7));
+      } else if (text.startsWith("LONG") || text.startsWith("HANGUP")) {
+        return text.startsWith("LONG") ? 413 : HANG_UP;
+      }
+    }
+    return arrival.texts.size() > mostInputs ? 400 : 200;
+  }
+
+  private static List<String> textsOf(JsonNode request) {
+    if (request.has("input")) {
+      return request.get("input").valueStream().map(JsonNode::asText).toList();
+    }
+    return fieldOfRows(request, "text");
+  }
+
+  /** A request that is not packed has only its text. */
+  private static List<String> fieldOfRows(JsonNode request, String field) {
+    String text = request.get("messages").findValuesAsText("content").getLast();
+    return text.startsWith("{\"rows\"")
+        ? Json.read(text.getBytes(UTF_8), JsonNode.class).findValuesAsText(field)
+        : List.of(text);
+  }
+
+  private Map<String, Object> embeddings(Arrival arrival) {
+    List<Object> data = new ArrayList<>();
+    for (String text : arrival.texts) {
+      ByteBuffer vector = ByteBuffer.allocate(4 * dimensions).order(ByteOrder.LITTLE_ENDIAN);
+      vector.putFloat(isBad(text) ? Float.NaN : firstNumberFor(text));
+      data.add(Map.of("index", data.size(), "embedding", vector.array()));
+    }
+    return Map.of("data", data);
+  }
+
+  private Map<String, Object> chat(Arrival arrival, List<String> ids) {
+    List<String> texts = arrival.texts;
+    int length = texts.stream().mapToInt(answerTokens).sum();
+    boolean cut =
+        cutsEveryAnswer
+            || length > arrival.cap
+            || texts.stream().anyMatch(t -> t.startsWith("CUTOFF"));
+    arrival.outputTokens = cut ? arrival.cap : length;
+    List<Object> rows = new ArrayList<>();
+    texts.forEach(text -> rows.add(Map.of("id", ids.get(rows.size()), "answer", answerTo(text))));
+    String asked =
+        mixesUpReplies && arrivals.size() == 50
+            ? arrivals.get(48).texts.getFirst()
+            : texts.getFirst();
+    String content =
+        texts.size() > 1 ? new String(Json.write(Map.of("answers", rows)), UTF_8) : answerTo(asked);
+    Object message =
+        texts.stream().anyMatch(text -> text.startsWith("REFUSED"))
+            ? Map.of("refusal", "no")
+            : Map.of("content", cut ? content.substring(0, 3) : content);
+    return Map.of(
+        "choices", List.of(Map.of("message", message, "finish_reason", cut ? "length" : "stop")));
+  }
+
+  private byte[] answer(Arrival arrival, JsonNode request) {
+    long bytes =
+        request.has("input")
+            ? arrival.texts.stream().mapToLong(String::length).sum()
+            : request.get("messages").findValuesAsText("content").stream()
+                .mapToLong(String::length)
+                .sum();
+    arrival.inputTokens = (long) Math.ceil(bytes * tokensPerByte);
+    Map<String, Object> body =
+        new HashMap<>(
+            request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));
+    body.put("model", servedBy);
+    body.put(
+        "usage",
+        Map.of("prompt_tokens", arrival.inputTokens, "completion_tokens", arrival.outputTokens));
+    return Json.write(body);
+  }
+
+  private long latency(Arrival arrival) {
+    if (arrival.status != 200) {
+      return Timeline.nanos(time.random.nextDouble(0.002, 0.02));
+    }
+    return Timeline.nanos(
+        time.random.nextDouble() < tailShare
+            ? time.random.nextDouble(20, 40)
+            : medianSeconds * Math.exp(0.35 * time.random.nextGaussian()));
+  }
+
+  /** One worker's requests share a connection, but for those that are sent alone. */
+  private final class Client implements Transmitter {
+    private final String worker;
+    private final Loop loop;
+    private final Set<Exchange.Listener> shared = new LinkedHashSet<>();
+
+    Client(String worker, Loop loop) {
+      this.worker = worker;
+      this.loop = loop;
+    }
+
+    @Override
+    public Runnable send(Post post, boolean alone, Exchange.Listener listener) {
+      JsonNode request = Json.read(post.body(), JsonNode.class);
+      var arrival =
+          new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
+      arrivals.add(arrival);
+      arrival.status = statusOf(arrival);
+      byte[] body = arrival.status == 200 ? answer(arrival, request) : "{}".getBytes(UTF_8);
+      Set<Exchange.Listener> connection = alone ? new LinkedHashSet<>() : shared;
+      connection.add(listener);
+      mostOpen = Math.max(mostOpen, ++open);
+      loop.schedule(listener::arrived, 1_000_000);
+      loop.schedule(
+          () -> {
+            if (arrival.status == HANG_UP && connection.contains(listener)) {
+              hangUp(connection);
+            } else if (end(connection, listener)) {
+              arrival.readAt = time.now();
+              listener.replied(new Reply(arrival.status, Duration.ZERO, false, body));
+            }
+          },
+          latency(arrival));
+      return () -> {
+        if (end(connection, listener)) {
+          listener.released();
+        }
+      };
+    }
+
+    private void hangUp(Set<Exchange.Listener> connection) {
+      List<Exchange.Listener> all = List.copyOf(connection);
+      for (Exchange.Listener each : all) {
+        if (!end(connection, each)) {
+          continue;
+        }
+        if (all.size() == 1) {
+          each.failed("closed");
+        } else {
+          each.lost("closed");
+        }
+      }
+    }
+
+    private boolean end(Set<Exchange.Listener> connection, Exchange.Listener listener) {
+      boolean wasOpen = connection.remove(listener);
+      open -= wasOpen ? 1 : 0;
+      return wasOpen;
+    }
+
+    @Override
+    public boolean ready(int waiting, boolean alone) {
+      return !unreachable;
+    }
+
+    @Override
+    public GatewayClient.@Nullable Trouble trouble() {
+      return unreachable ? new GatewayClient.Trouble("Connection refused", false) : null;
+    }
+
+    @Override
+    public boolean abortsFreeSlots() {
+      return true;
+    }
+
+    @Override
+    public void write(BooleanSupplier allowed) {}
+
+    @Override
+    public void flush(BooleanSupplier allowed) {}
+
+    @Override
+    public void close() {}
+  }
+}
