@@ -8,8 +8,8 @@ per-minute limit, and a job that ended at one owner's pace while 29 idled. Figur
 ## The 50 s wait: a wrong guess
 
 We took it that the restarted worker got its shards at once and its permits a minute later. I worked out three ways to share out a shortage before I tried to reproduce it, and could not: the newcomer
-had its full pace within a second. The likely cause was elsewhere. The keeper bounds a lost owner's use by the furthest that it ever let it run, and kept that as a maximum for life. An owner that had once had no per-minute
-limit could have run without bound, so nothing of its share came back for a minute. That fits the 87% use seen then. The keeper now keeps only the leases that the owner may still obey, which it knows from the echo.
+had its full pace within a second. The cause was elsewhere. The keeper bounds a lost owner's use by the furthest that it ever let it run, and kept that as a maximum for life. An owner that had once had no per-minute
+limit could have run without bound, so nothing of its share came back for a minute. With the limit added by `ALTER GATEWAY`, the old code gave the restarted worker nothing for 54 s and used 87%, just as on the machines. The keeper now keeps only the leases that the owner may still obey, which it knows from the echo.
 
 The attempt showed another stall. Survivors were cut to their smaller share at once, and sent nothing until the excess had cooled: 2,500 of 4,000 a second for 3 s. They now keep what they have in use, and their pace brings it down.
 Lowering in every ledger would never free anything, since permits move only once the last lowering is obeyed. The longest stall of any owner is now 0.9 to 2.2 s.
