@@ -1,6 +1,6 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.calls.answers.SegmentCheck;
+import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.engine.catalog.Upgrade;
 import dev.lanternfish.tables.backup.Layout;
 import java.util.List;
@@ -8,7 +8,7 @@ import java.util.List;
 /** What a backup holds besides tables. Ledgers and jobs' pieces belong to one running cluster. */
 public final class StoreLayout {
   public static final Layout CURRENT =
-      new Layout(List.of("answers/"), SegmentCheck::verify, Upgrade.STEPS);
+      new Layout(List.of("answers/"), AnswerFiles::verify, Upgrade.STEPS);
 
   private StoreLayout() {}
 }

@@ -1,5 +1,9 @@
 package dev.lanternfish.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.google.common.base.Splitter;
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Throwables;
@@ -39,6 +43,7 @@ import software.amazon.awssdk.utils.BinaryUtils;
 
 /** A store under a prefix of an S3 bucket. Put-if-absent is a PUT with {@code If-None-Match: *}. */
 public final class S3Store implements ObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(S3Store.class);
   private static final Duration DENIAL_LIMIT = Duration.ofSeconds(20);
 
   /** Once an object has proved to be lost, others may be too, and are not each waited for. */
@@ -157,15 +162,34 @@ public final class S3Store implements ObjectStore {
   public Optional<Cell> cell(String key) {
     return ifPresent(
             key, () -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)))
-        .map(found -> new Cell(new String(found.asByteArray(), US_ASCII), found.response().eTag()));
+        .map(found -> new Cell(new String(found.asByteArray(), US_ASCII), found.response().eTag() + " " + requireNonNullElse(found.response().versionId(), "")));
   }
 
   @Override
   public boolean swap(String key, @Nullable Cell expected, String value) {
     byte[] content = value.getBytes(US_ASCII);
-    return expected == null
-        ? putIfAbsent(key, content)
-        : putIf(key, content, put -> put.ifMatch(expected.tag()));
+    if (expected == null) {
+      return putIfAbsent(key, content);
+    }
+    List<String> tagAndVersion = Splitter.on(' ').limit(2).splitToList(expected.tag());
+    boolean swapped = putIf(key, content, put -> put.ifMatch(tagAndVersion.getFirst()));
+    if (swapped) {
+      deleteVersion(key, tagAndVersion.getLast());
+    }
+    return swapped;
+  }
+
+  /** A versioned bucket keeps each value of a cell, and MinIO gets slower with every one. */
+  private void deleteVersion(String key, String version) {
+    // "null" is the id that the new value has too, if versioning is suspended.
+    if (version.isEmpty() || version.equals("null")) {
+      return;
+    }
+    try {
+      client.deleteObject(it -> it.bucket(bucket).key(prefix + key).versionId(version));
+    } catch (SdkException e) {
+      LOG.debug("Could not delete an old version of {}", uri(key), e);
+    }
   }
 
   private boolean putIf(String key, byte[] content, Consumer<PutObjectRequest.Builder> condition) {

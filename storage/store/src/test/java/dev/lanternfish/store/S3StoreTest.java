@@ -1,5 +1,11 @@
 package dev.lanternfish.store;
 
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.stream.IntStream;
+import software.amazon.awssdk.services.s3.S3Client;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -70,6 +76,43 @@ class S3StoreTest extends ObjectStoreContract {
       store.discardUploads("", "old"::equals);
       live.finish();
       assertThatThrownBy(old::finish).hasMessageContaining("NoSuchUpload");
+    }
+  }
+
+  @Test
+  void aVersionedBucketKeepsOneVersionOfTheHead() {
+    minio.createBucket("versioned");
+    try (S3Client client = S3Store.client(minio.settings());
+        ObjectStore store = ObjectStores.open("s3://versioned", minio.settings())) {
+      client.putBucketVersioning(
+          bucket -> bucket.bucket("versioned").versioningConfiguration(it -> it.status("Enabled")));
+      Catalog catalog = new Catalog(store);
+
+      IntStream.range(0, 20).forEach(n -> catalog.commit(_ -> Change.NONE.put("n", n)));
+
+      assertThat(new Catalog(store).snapshot().version()).isEqualTo(20);
+      assertThat(client.listObjectVersions(it -> it.bucket("versioned").prefix("catalog/head")).versions())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void aBucketWithObjectLockTakesCommits() {
+    try (S3Client client = S3Store.client(minio.settings());
+        ObjectStore store = ObjectStores.open("s3://locked", minio.settings())) {
+      client.createBucket(bucket -> bucket.bucket("locked").objectLockEnabledForBucket(true));
+      client.putObjectLockConfiguration(
+          bucket ->
+              bucket
+                  .bucket("locked")
+                  .objectLockConfiguration(
+                      lock ->
+                          lock.objectLockEnabled("Enabled")
+                              .rule(rule -> rule.defaultRetention(it -> it.mode("GOVERNANCE").days(1)))));
+
+      assertThat(Catalogs.init(store)).isTrue();
+
+      assertThat(new Catalog(store).commit(_ -> Change.NONE.put("n", 1)).version()).isEqualTo(2);
     }
   }
 }

@@ -14,4 +14,4 @@ import java.util.function.BiConsumer;
  * @param upgrade makes a catalog of format 1 one of format 2
  */
 public record Layout(
-    List<String> folders, BiConsumer<ObjectStore, String> check, Migration upgrade) {}
+    List<String> folders, BiConsumer<ObjectStore, ObjectStore.Listed> check, Migration upgrade) {}
