@@ -1,11 +1,9 @@
 package dev.lanternfish.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import com.google.common.base.Splitter;
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -22,6 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -162,7 +162,13 @@ public final class S3Store implements ObjectStore {
   public Optional<Cell> cell(String key) {
     return ifPresent(
             key, () -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)))
-        .map(found -> new Cell(new String(found.asByteArray(), US_ASCII), found.response().eTag() + " " + requireNonNullElse(found.response().versionId(), "")));
+        .map(
+            found ->
+                new Cell(
+                    new String(found.asByteArray(), US_ASCII),
+                    found.response().eTag()
+                        + " "
+                        + requireNonNullElse(found.response().versionId(), "")));
   }
 
   @Override

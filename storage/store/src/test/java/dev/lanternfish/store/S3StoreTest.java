@@ -1,21 +1,21 @@
 package dev.lanternfish.store;
 
-import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.store.catalog.Catalogs;
-import dev.lanternfish.store.catalog.Catalog;
-import java.util.stream.IntStream;
-import software.amazon.awssdk.services.s3.S3Client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
 
 class S3StoreTest extends ObjectStoreContract {
   private static Minio minio;
@@ -91,7 +91,10 @@ class S3StoreTest extends ObjectStoreContract {
       IntStream.range(0, 20).forEach(n -> catalog.commit(_ -> Change.NONE.put("n", n)));
 
       assertThat(new Catalog(store).snapshot().version()).isEqualTo(20);
-      assertThat(client.listObjectVersions(it -> it.bucket("versioned").prefix("catalog/head")).versions())
+      assertThat(
+              client
+                  .listObjectVersions(it -> it.bucket("versioned").prefix("catalog/head"))
+                  .versions())
           .hasSize(1);
     }
   }
@@ -108,7 +111,9 @@ class S3StoreTest extends ObjectStoreContract {
                   .objectLockConfiguration(
                       lock ->
                           lock.objectLockEnabled("Enabled")
-                              .rule(rule -> rule.defaultRetention(it -> it.mode("GOVERNANCE").days(1)))));
+                              .rule(
+                                  rule ->
+                                      rule.defaultRetention(it -> it.mode("GOVERNANCE").days(1)))));
 
       assertThat(Catalogs.init(store)).isTrue();
 

@@ -13,12 +13,14 @@ import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
+import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.InputStream;
 import java.time.Duration;
@@ -78,6 +80,11 @@ public final class Storage implements Scanner, AutoCloseable {
     return found.schema().columns().stream()
         .map(field -> found.uuid() + "/" + field.fieldId())
         .toList();
+  }
+
+  public Partitioner partitioner(WriteTarget target) {
+    TableMetadata table = metadata.table(TableSink.Descriptor.of(target).metadataLocation());
+    return new Partitioner(table.spec(), TableSchema.of(table));
   }
 
   public PageSink sink(WriteTarget target) {

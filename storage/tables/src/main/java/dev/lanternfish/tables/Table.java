@@ -64,7 +64,10 @@ public final class Table {
   }
 
   public WriteTarget writeTarget() {
-    byte[] descriptor = Json.write(new TableSink.Descriptor(entry.metadataLocation(), names));
+    byte[] descriptor =
+        Json.write(
+            new TableSink.Descriptor(
+                entry.metadataLocation(), names, metadata.spec().isPartitioned()));
     return new WriteTarget(name().name(), schema().plainColumns(), new String(descriptor, UTF_8));
   }
 

@@ -84,8 +84,7 @@ final class TaskEdges implements OperatorPlanner {
           case Scan scan -> coordinatorRows(scan);
           case RemoteSource source -> receive(source, planner);
           case TableWrite write ->
-              planner
-                  .plan(write.input())
+              PartitionRouter.route(write, planner, site.node().storage())
                   .then(
                       WriteOperator.MINIMUM_BYTES,
                       context ->

@@ -3,6 +3,7 @@ package dev.lanternfish.exec.exchange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.expr.key.Hashing;
 import io.trino.spi.Page;
@@ -33,6 +34,10 @@ public final class HashSink extends ExchangeSink {
     Level(long multiplier) {
       this.multiplier = multiplier;
     }
+
+    int pick(long hash, int choices) {
+      return (int) Math.unsignedMultiplyHigh(hash * multiplier, choices);
+    }
   }
 
   private final int[] keys;
@@ -60,6 +65,17 @@ public final class HashSink extends ExchangeSink {
             .toList();
   }
 
+  /** A bigint key that sends its row to the given one of a task's drivers. */
+  public static long keyFor(int driver, int drivers) {
+    for (long key = 0; ; key++) {
+      List<SqlType> types = List.of(SqlType.BIGINT);
+      long hash = Hashing.hashRows(types, Values.page(types, List.of(List.of(key))))[0];
+      if (Level.DRIVERS.pick(hash, drivers) == driver) {
+        return key;
+      }
+    }
+  }
+
   @Override
   public void addInput(Page page) {
     int rows = page.getPositionCount();
@@ -67,7 +83,7 @@ public final class HashSink extends ExchangeSink {
     int[] targets = new int[rows];
     int[] starts = new int[inlets.size() + 1];
     for (int row = 0; row < rows; row++) {
-      targets[row] = (int) Math.unsignedMultiplyHigh(hashes[row] * level.multiplier, inlets.size());
+      targets[row] = level.pick(hashes[row], inlets.size());
       starts[targets[row] + 1]++;
     }
     for (int target = 0; target < inlets.size(); target++) {

@@ -6,6 +6,7 @@ import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -76,7 +77,9 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
     if (shape.store().s3Endpoint() != null) {
       arguments.add("--s3-endpoint=" + shape.store().s3Endpoint());
     }
-    Files.createDirectories(log().getParent());
+    Files.createDirectories(
+        log().getParent(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-x---")));
     Files.createDirectories(runFile().getParent());
     ProcessBuilder process =
         Jvm.command(options, arguments)

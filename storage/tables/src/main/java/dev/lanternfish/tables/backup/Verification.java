@@ -41,7 +41,10 @@ public record Verification(Totals sound, List<String> problems) {
     try {
       Inventory.File read = source.read(file, _ -> {});
       if (!file.key().startsWith(FileNames.ROOT)) {
-        layout.check().accept(source.store(), new ObjectStore.Listed(file.key(), file.size(), file.modified()));
+        layout
+            .check()
+            .accept(
+                source.store(), new ObjectStore.Listed(file.key(), file.size(), file.modified()));
       }
       return Optional.of(read);
     } catch (SqlException e) {

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.transforms.Transform;
@@ -23,13 +24,16 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts the rows of a page into a table's partitions. */
-final class Partitioner {
+public final class Partitioner {
+  private static final int SAMPLED_ROWS = 128;
+  private static final int MANY_PARTITIONS = 24;
+
   private record Part(int channel, SqlType type, Function<Object, Object> transform) {}
 
   private final List<Part> parts = new ArrayList<>();
 
   @SuppressWarnings("unchecked") // Iceberg's own values go in.
-  Partitioner(PartitionSpec spec, TableSchema schema) {
+  public Partitioner(PartitionSpec spec, TableSchema schema) {
     for (PartitionField field : spec.fields()) {
       NestedField source = schema.iceberg().findField(field.sourceId());
       int channel = schema.indexOf(source.name());
@@ -54,6 +58,21 @@ final class Partitioner {
     positions.forEach(
         (key, rows) -> pages.put(key, page.copyPositions(rows.elements(), 0, rows.size())));
     return pages;
+  }
+
+  /** Whether rows from all over a page are in many partitions. */
+  public boolean isScattered(Page page) {
+    int rows = page.getPositionCount();
+    int sampled = Math.min(rows, SAMPLED_ROWS);
+    return IntStream.range(0, sampled)
+            .mapToObj(i -> key(page, (int) ((long) i * rows / sampled)))
+            .distinct()
+            .count()
+        > MANY_PARTITIONS;
+  }
+
+  public long hash(Page page, int position) {
+    return key(page, position).hashCode();
   }
 
   private List<@Nullable Object> key(Page page, int position) {

@@ -51,7 +51,11 @@ public final class TableSink implements PageSink {
   private static final Lock WIDE_WRITER = new ReentrantLock(true);
 
   /** What {@link WriteTarget#descriptor} holds. */
-  public record Descriptor(String metadataLocation, FileNames names) {}
+  public record Descriptor(String metadataLocation, FileNames names, boolean partitioned) {
+    public static Descriptor of(WriteTarget target) {
+      return Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
+    }
+  }
 
   private final Locations locations;
   private final TableMetadata table;
@@ -64,7 +68,7 @@ public final class TableSink implements PageSink {
   private long pages;
 
   public TableSink(Locations locations, MetadataFiles metadata, WriteTarget target) {
-    Descriptor descriptor = Json.read(target.descriptor().getBytes(UTF_8), Descriptor.class);
+    Descriptor descriptor = Descriptor.of(target);
     this.locations = locations;
     table = metadata.table(descriptor.metadataLocation());
     schema = TableSchema.of(table);
