@@ -13,15 +13,15 @@ import java.util.Locale;
 import java.util.Map;
 
 /** The wall clock of a cluster's processes, moved by libfaketime. Their timers are not affected. */
-final class JumpingClock {
+public final class JumpingClock {
   private final Path file;
   private Duration offset = Duration.ZERO;
 
-  JumpingClock(Path directory) throws IOException {
+  public JumpingClock(Path directory) throws IOException {
     file = Files.writeString(directory.resolve("clock"), "+0");
   }
 
-  Map<String, String> environment() {
+  public Map<String, String> environment() {
     return Map.of(
         "LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1",
         "FAKETIME_TIMESTAMP_FILE", file.toString(),
@@ -37,7 +37,7 @@ final class JumpingClock {
   }
 
   /** Returns once every process has read the file again, as the session's has by its own word. */
-  void jump(Duration step, Sql session) throws IOException {
+  public void jump(Duration step, Sql session) throws IOException {
     offset = offset.plus(step);
     Path next = file.resolveSibling("clock.next");
     Files.writeString(next, String.format(Locale.ROOT, "%+d", offset.toSeconds()));
