@@ -55,6 +55,13 @@ that we meant to run, for lack of disk.
 
 At 50 requests/s the old rule gave one owner everything. All eight workers filled their disks here.
 
+Small answers cost the same CPU as before, except after a wipe, when each is indexed first and restored later. 841,000 answers on two workers, one run each, side by side on an overloaded machine:
+
+| CPU, s | cold job | second run | after a wipe, on new JVMs |
+|---|---|---|---|
+| whole answers in RocksDB | 70.8 | 10.4 | 36.7 |
+| index and files | 69.3 | 10.6 | 46.7 |
+
 ## What stayed
 
 I expected to delete the loans between owners, since an index is a sixth of the size of labels and a 400th of vectors. But a load is bound by requests, two for

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,12 @@ final class ReadThrough {
   private final Consumer<Lookup> again;
   private final Map<Long, List<Lookup>> waiting = new LinkedHashMap<>();
   private final Map<Long, List<Lookup>> reading = new HashMap<>();
+
+  /** The series whose reads have failed in this round. */
+  private final Set<Long> resting = new HashSet<>();
+
   private int roundsWithoutProgress;
   private boolean counting;
-  private boolean resting;
 
   /** {@code again} looks on the disk once more. */
   ReadThrough(EventLoop loop, Duration round, Source source, Consumer<Lookup> again) {
@@ -61,9 +65,9 @@ final class ReadThrough {
 
   void start() {
     var all = waiting.entrySet().iterator();
-    while (!resting && reading.size() < READS_AT_ONCE && all.hasNext()) {
+    while (reading.size() < READS_AT_ONCE && all.hasNext()) {
       var next = all.next();
-      if (!reading.containsKey(next.getKey())) {
+      if (!reading.containsKey(next.getKey()) && !resting.contains(next.getKey())) {
         read(next.getKey(), next.getValue());
         all.remove();
       }
@@ -93,7 +97,7 @@ final class ReadThrough {
       }
     } else {
       LOG.debug("could not read stored answers", failure);
-      resting = true;
+      resting.add(series);
       lookups.forEach(lookup -> add(series, lookup));
     }
     start();
@@ -101,7 +105,7 @@ final class ReadThrough {
 
   private void endRound() {
     counting = false;
-    resting = false;
+    resting.clear();
     boolean idle = waiting.isEmpty() && reading.isEmpty();
     roundsWithoutProgress = idle ? 0 : roundsWithoutProgress + 1;
     if (roundsWithoutProgress == MOST_ROUNDS_IF_SMALL + 1) {
