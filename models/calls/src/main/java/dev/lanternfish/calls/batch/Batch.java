@@ -7,6 +7,7 @@ import dev.lanternfish.calls.send.Load;
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one request. A probe has none, and a text that no row can be blamed for. */
-final class Batch implements Request, Call.Carrier {
+final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier {
   private static final byte[] PROBE_TEXT = "Reply with OK.".getBytes(UTF_8);
 
   static final int PROBE_BYTES = PROBE_TEXT.length;

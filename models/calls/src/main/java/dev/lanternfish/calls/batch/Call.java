@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One call site's need for the answer to one input. Sites that need the same answer share only
  * that: each has a call of its own, so no site's failures count against another's row.
  */
-public abstract class Call {
+public abstract class Call extends Chain.Element<Call> {
   /** An open request, as each of its inputs knows it. */
   public interface Carrier {
     /** This input needs it no longer. It hangs up once none does. */

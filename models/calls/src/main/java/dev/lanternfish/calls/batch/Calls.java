@@ -2,44 +2,30 @@ package dev.lanternfish.calls.batch;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.EnumMap;
-import java.util.LinkedHashSet;
+import dev.lanternfish.calls.wire.Chain;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One site's calls, each in the one set that its state names. */
+/** One site's calls, each in the one chain that its state names. */
 final class Calls {
-  private final Map<Call.State, SequencedSet<Call>> sets = new EnumMap<>(Call.State.class);
-
-  final SequencedSet<Call> queued = track(Call.State.QUEUED);
-  final SequencedSet<Call> sent = track(Call.State.SENT);
-  final SequencedSet<Call> resting = track(Call.State.RESTING);
-  final SequencedSet<Call> failed = track(Call.State.FAILED);
-
-  private SequencedSet<Call> track(Call.State state) {
-    SequencedSet<Call> set = new LinkedHashSet<>();
-    sets.put(state, set);
-    return set;
-  }
+  final Chain<Call> queued = new Chain<>();
+  final Chain<Call> sent = new Chain<>();
+  final Chain<Call> resting = new Chain<>();
+  final Chain<Call> failed = new Chain<>();
 
   void move(Call call, Call.State to) {
-    checkState(call.state != Call.State.DONE, "a call came back to life");
-    if (sets.get(call.state) instanceof SequencedSet<Call> from) {
-      boolean found = from.remove(call);
-      checkState(found, "a call is not where its state says");
-    }
-    call.state = to;
-    if (sets.get(to) instanceof SequencedSet<Call> set) {
-      set.add(call);
+    if (leave(call, to) instanceof Chain<Call> chain) {
+      chain.add(call);
     }
   }
 
   /** Puts a call at the head of the queue, unless another site is already asking. */
   void retry(Call call) {
-    move(call, call.isUnderWay() ? Call.State.SENT : Call.State.QUEUED);
-    if (call.state == Call.State.QUEUED) {
+    if (call.isUnderWay()) {
+      move(call, Call.State.SENT);
+    } else {
+      leave(call, Call.State.QUEUED);
       queued.addFirst(call);
     }
   }
@@ -49,6 +35,26 @@ final class Calls {
   }
 
   List<Call> all() {
-    return sets.values().stream().flatMap(Set::stream).toList();
+    return Stream.of(queued, sent, resting, failed).flatMap(Chain::stream).toList();
+  }
+
+  /** Returns the chain that the call belongs in now. */
+  private @Nullable Chain<Call> leave(Call call, Call.State to) {
+    checkState(call.state != Call.State.DONE, "a call came back to life");
+    if (chainOf(call.state) instanceof Chain<Call> from) {
+      from.unlink(call);
+    }
+    call.state = to;
+    return chainOf(to);
+  }
+
+  private @Nullable Chain<Call> chainOf(Call.State state) {
+    return switch (state) {
+      case QUEUED -> queued;
+      case SENT -> sent;
+      case RESTING -> resting;
+      case FAILED -> failed;
+      case NEW, DONE -> null;
+    };
   }
 }

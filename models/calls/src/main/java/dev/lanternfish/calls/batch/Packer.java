@@ -6,8 +6,8 @@ import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.SequencedSet;
 
 /** Chooses the calls that go together in one of a site's requests. */
 final class Packer {
@@ -49,8 +49,8 @@ final class Packer {
   }
 
   /** The first of the calls, and as many of the next as fit with it. */
-  Batch pack(SequencedSet<Call> waiting, Tally.Purpose purpose, long heaviest) {
-    Call first = waiting.getFirst();
+  Batch pack(Collection<Call> waiting, Tally.Purpose purpose, long heaviest) {
+    Call first = waiting.iterator().next();
     int limit =
         Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, waiting.size()));
     if (limit == 1) {

@@ -11,6 +11,7 @@ import dev.lanternfish.calls.send.Source;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.Tally;
+import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -18,11 +19,8 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +59,7 @@ public final class SiteQueue {
   private final RemoteModel.Habits habits;
   private final Host host;
   private final Calls calls = new Calls();
-  private final SequencedSet<Batch> open = new LinkedHashSet<>();
+  private final Chain<Batch> open = new Chain<>();
   private final Evidence evidence = new Evidence();
   private final Requests requests = new Requests();
   private final Monitor monitor;
@@ -187,7 +185,8 @@ public final class SiteQueue {
           batch.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
       if (heir == null) {
         batch.abort();
-      } else if (open.remove(batch)) {
+      } else {
+        open.unlink(batch);
         heir.open.add(batch);
         batch.passTo(heir.requests, heir.account, heir.tally);
       }
@@ -250,7 +249,7 @@ public final class SiteQueue {
 
   private void hedge(long now) {
     boolean dry = host.hasRunDry(now);
-    stragglers.find(dry ? calls.sent : Set.of(), now);
+    stragglers.find(dry ? calls.sent : List.of(), now);
     List<Batch> slow =
         backlog() > 0 && sender.isShortOfSlots() ? stragglers.replaceable(open, now) : List.of();
     int wanted = Math.ceilDiv(stragglers.due.size(), packer.groupLimit()) + slow.size() + replacing;
@@ -299,7 +298,7 @@ public final class SiteQueue {
     long weight = packer.weight(batch.load());
     if (weight > heaviest) {
       monitor.tooHeavy(weight);
-      calls.queued.addLast(first);
+      calls.move(first, Call.State.QUEUED);
       return null;
     }
     monitor.fits();
@@ -402,8 +401,7 @@ public final class SiteQueue {
     }
 
     private void closeOut(Batch batch, boolean won) {
-      boolean wasOpen = open.remove(batch);
-      checkState(wasOpen, "a request ended at a site that did not have it");
+      open.unlink(batch);
       openProbes -= batch.isProbe() ? 1 : 0;
       if (batch.purpose() == Tally.Purpose.HEDGE && !batch.isInherited()) {
         tally.hedgeEnded(won);

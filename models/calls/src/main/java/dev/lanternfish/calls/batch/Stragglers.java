@@ -2,6 +2,7 @@ package dev.lanternfish.calls.batch;
 
 import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.spending.Tally;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -32,7 +33,7 @@ final class Stragglers {
   }
 
   /** {@code sent} is empty while the statement has other things to wait for. */
-  void find(Set<Call> sent, long now) {
+  void find(Collection<Call> sent, long now) {
     due.clear();
     if (tally.hedgeAfterNanos() > 0) {
       for (Call call : Iterables.concat(urgent, sent)) {
@@ -53,7 +54,7 @@ final class Stragglers {
   }
 
   /** The requests to give up for a fresh try, which a row gets once. */
-  List<Batch> replaceable(Set<Batch> open, long now) {
+  List<Batch> replaceable(Collection<Batch> open, long now) {
     return tally.hedgeAfterNanos() == 0
         ? List.of()
         : open.stream()

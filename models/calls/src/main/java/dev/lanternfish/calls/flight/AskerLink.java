@@ -9,11 +9,11 @@ import dev.lanternfish.calls.wire.Outbox;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Link;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The lanes from one asking node. Answers wait on the heap while the link is full. */
 final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
@@ -25,7 +25,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   }
 
   final Map<Integer, InboundLane> lanes = new LinkedHashMap<>();
-  private final Set<InboundLane> changed = new LinkedHashSet<>();
+  private final List<InboundLane> changed = new ArrayList<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Link link;
   private final Loop loop;
@@ -83,8 +83,12 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   }
 
   @Override
-  public void flush(InboundLane lane, int held, int open) {
+  public void changed(InboundLane lane) {
     changed.add(lane);
+  }
+
+  @Override
+  public void flush(int held, int open) {
     flusher.schedule(this, held, open);
   }
 

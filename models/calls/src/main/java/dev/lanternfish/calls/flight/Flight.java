@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.calls.batch.Call;
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
@@ -13,9 +14,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +28,14 @@ final class Flight {
   static final int BYTES = 256;
 
   /** One ask. It hears one of the last two, unless it leaves first. */
-  interface Waiter {
+  abstract static class Waiter extends Chain.Element<Waiter> {
     /** A request for it has left, perhaps before it came. */
-    void departed();
+    abstract void departed();
 
-    void answer(Result result, Frame.Source source);
+    abstract void answer(Result result, Frame.Source source);
 
     /** It came without its text, which is needed after all. */
-    void needText();
+    abstract void needText();
   }
 
   private final Map<CallKey, Flight> table;
@@ -151,9 +150,7 @@ final class Flight {
   /** One site's part in the flight. */
   final class Interest extends Call implements Outcomes.Reader {
     private final Site site;
-
-    /** Thousands of equal rows can wait here, and leave one by one. */
-    private final Collection<Waiter> waiters = new ArrayDeque<>(1);
+    private final Chain<Waiter> waiters = new Chain<>();
 
     private Interest(Site site, Prompt prompt) {
       super(prompt);
@@ -166,7 +163,7 @@ final class Flight {
 
     /** A request that is sent is paid for, so its outcome is awaited while its statement lives. */
     void leave(Waiter waiter) {
-      waiters.remove(waiter);
+      waiters.unlink(waiter);
       if (waiters.isEmpty() && state() != State.SENT && state() != State.FAILED) {
         abandoned();
       }
@@ -321,12 +318,12 @@ final class Flight {
     /** One row caused the request, and the others share it. */
     private void deliver(Result result, Frame.Source source) {
       drop();
-      for (Waiter waiter : waiters) {
+      while (!waiters.isEmpty()) {
+        Waiter waiter = waiters.removeFirst();
         site.tally().answered(source);
         waiter.answer(result, source);
         source = source == Frame.Source.PAID ? Frame.Source.SHARED : source;
       }
-      waiters.clear();
     }
 
     private void drop() {

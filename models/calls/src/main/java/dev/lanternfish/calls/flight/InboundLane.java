@@ -10,7 +10,7 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +29,23 @@ final class InboundLane {
     void answer(Frame.Answered frame, Room.Share share);
 
     /** Has the link flushed, the sooner the larger a part {@code held} is of {@code open}. */
-    void flush(InboundLane lane, int held, int open);
+    void flush(int held, int open);
+
+    /** Has {@link #flushed} called at the next flush. */
+    void changed(InboundLane lane);
   }
 
   final StatementContext statement;
   final CallSite callSite;
   private final int id;
   private final Reply link;
-  private final Map<Integer, Ask> asks = new LinkedHashMap<>();
+  private final Map<Integer, Ask> asks = new HashMap<>();
   private @Nullable Question question;
   private @Nullable Prompt prompt;
   private @Nullable Site site;
   private int departed;
   private int departedAsTold;
+  private boolean changed;
   private int heldFrames;
   private int heldDepartures;
 
@@ -79,7 +83,7 @@ final class InboundLane {
   void withdraw(int askId) {
     if (asks.get(askId) instanceof Ask ask) {
       ask.leave();
-      link.flush(this, 0, asks.size());
+      flushLink(0, asks.size());
     }
   }
 
@@ -131,6 +135,7 @@ final class InboundLane {
 
   /** The link is being flushed. */
   void flushed() {
+    changed = false;
     heldFrames = 0;
     heldDepartures = 0;
     if (departed != departedAsTold) {
@@ -139,12 +144,20 @@ final class InboundLane {
     }
   }
 
-  private void send(Frame.ToAsker frame) {
-    link.send(frame);
-    link.flush(this, ++heldFrames, asks.size());
+  private void flushLink(int held, int open) {
+    if (!changed) {
+      changed = true;
+      link.changed(this);
+    }
+    link.flush(held, open);
   }
 
-  private final class Ask implements Flight.Waiter {
+  private void send(Frame.ToAsker frame) {
+    link.send(frame);
+    flushLink(++heldFrames, asks.size());
+  }
+
+  private final class Ask extends Flight.Waiter {
     private final int id;
     private final Room.Share share;
     private Flight.@Nullable Interest interest;
@@ -162,23 +175,23 @@ final class InboundLane {
 
     /** The asker tops up its queue by these, so they are urgent when little is queued. */
     @Override
-    public void departed() {
+    void departed() {
       if (!hasDeparted) {
         hasDeparted = true;
         departed++;
-        link.flush(InboundLane.this, ++heldDepartures, asks.size() - departed);
+        flushLink(++heldDepartures, asks.size() - departed);
       }
     }
 
     @Override
-    public void answer(Result result, Frame.Source source) {
+    void answer(Result result, Frame.Source source) {
       end();
       link.answer(new Frame.Answered(InboundLane.this.id, id, source, result), share);
-      link.flush(InboundLane.this, ++heldFrames, asks.size());
+      flushLink(++heldFrames, asks.size());
     }
 
     @Override
-    public void needText() {
+    void needText() {
       end();
       giveBack(id, false);
     }
