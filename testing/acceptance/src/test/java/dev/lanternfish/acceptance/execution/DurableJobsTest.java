@@ -205,7 +205,7 @@ class DurableJobsTest {
   }
 
   @Test
-  void aJobThatMeetsOtherWritersCommits() throws Exception {
+  void aJobThatMeetsOtherWritersRedoesOnlyWhatTheyTouched() throws Exception {
     define("raced", UPDATE);
     submit("raced", UPDATE);
     stallPartWay(Set.of("raced"));
@@ -216,6 +216,8 @@ class DurableJobsTest {
 
     assertCommitted("raced", ROWS + 1);
     assertThat(sql.rows("SELECT id FROM raced WHERE note = 'kept'")).containsExactly(List.of("2"));
+    // Only the samples of the one file that was rewritten are bought again.
+    assertThat(traffic("raced").answered).isLessThan(ROWS + 3L * ROWS / FILES);
   }
 
   @Test
