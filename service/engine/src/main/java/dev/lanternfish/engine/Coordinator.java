@@ -17,6 +17,7 @@ import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
@@ -132,6 +133,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
     tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
+    tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
@@ -220,6 +222,17 @@ public final class Coordinator implements Backend, AutoCloseable {
   private static void forgetDroppedRelations(Draft catalog) {
     Instant oldest = JobOwners.oldestUnfinished(catalog).orElseGet(Instant::now);
     DroppedRelation.forgetBefore(catalog, oldest.minus(Duration.ofDays(1)));
+  }
+
+  /** Any coordinator may, but only the keeper does, so that a run is planned once. */
+  public void startScheduledJobs(Instant now) {
+    new Schedules(services, jobs).startDueRuns(now);
+  }
+
+  private void startScheduledJobs() {
+    if (services.coordinators().isKeeper()) {
+      startScheduledJobs(Instant.now());
+    }
   }
 
   private void cleanUp() {

@@ -192,6 +192,7 @@ public final class StatementParser {
   private Optional<Statement> job() {
     if (tokens.accept("submit", "job")) {
       String name = tokens.name();
+      String schedule = tokens.accept("schedule") ? tokens.string() : null;
       tokens.expect("as");
       DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
       if (statement instanceof DataStatement.Query) {
@@ -199,7 +200,7 @@ public final class StatementParser {
             SqlState.SYNTAX_ERROR,
             "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE or MERGE");
       }
-      return Optional.of(new JobStatement.SubmitJob(name, statement));
+      return Optional.of(new JobStatement.SubmitJob(name, schedule, statement));
     }
     if (tokens.accept("wait", "for", "job")) {
       return Optional.of(new JobStatement.WaitForJob(tokens.name()));

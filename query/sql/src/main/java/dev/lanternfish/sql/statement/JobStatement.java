@@ -1,11 +1,17 @@
 package dev.lanternfish.sql.statement;
 
+import org.jspecify.annotations.Nullable;
+
 /** Statements about durable background jobs. */
 public sealed interface JobStatement extends Statement {
   String name();
 
-  /** The statement is a write, never a plain query. */
-  record SubmitJob(String name, DataStatement statement) implements JobStatement {}
+  /**
+   * @param schedule a cron expression, or null to run once
+   * @param statement a write, never a plain query
+   */
+  record SubmitJob(String name, @Nullable String schedule, DataStatement statement)
+      implements JobStatement {}
 
   record WaitForJob(String name) implements JobStatement {}
 

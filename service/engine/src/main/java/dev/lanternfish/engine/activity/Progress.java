@@ -89,7 +89,7 @@ public record Progress(
                 "the model's packed answers differed from those to single rows, so " + remedy));
   }
 
-  public Optional<Notice> nullNotice() {
+  private Optional<Notice> nullNotice() {
     long count = failedRowCount();
     return count == 0
         ? Optional.empty()

@@ -8,7 +8,6 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
-import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
@@ -16,7 +15,6 @@ import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Caller;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Scope;
-import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -39,8 +37,7 @@ public final class JobCommands {
           new Column("state", SqlType.TEXT),
           new Column("rows", SqlType.BIGINT));
 
-  private static final int MAX_RUNNING = 1000;
-  private static final Duration POLL = Duration.ofMillis(25);
+  static final Duration POLL = Duration.ofMillis(25);
 
   /** Until then, the same SUBMIT is taken for a retry. Later it is someone's next night. */
   private static final Duration RECEIPT_LIFE = Duration.ofHours(1);
@@ -57,13 +54,36 @@ public final class JobCommands {
 
   public Result run(JobStatement statement) {
     String name = statement.name();
+    var schedules = new ScheduleCommands(scope, this::commit);
     return switch (statement) {
+      case JobStatement.SubmitJob(_, String cron, DataStatement write) when cron != null -> {
+        scope.caller().commitBefore("submitting a job");
+        try (var trial = scope.services().begin()) {
+          schedules.create(name, cron, define(write, trial), trial);
+        }
+        yield new Result.Command("SUBMIT JOB");
+      }
       case JobStatement.SubmitJob submit -> submit(name, submit.statement());
-      case JobStatement.WaitForJob _ -> waitFor(name);
-      case JobStatement.CancelJob _ -> cancel(name);
-      case JobStatement.ResumeJob _ -> resume(name);
+      case JobStatement.WaitForJob _ -> {
+        schedules.awaitFirstRun(name);
+        yield waitFor(name);
+      }
+      case JobStatement.CancelJob _ ->
+          schedules.pause(name) && lastRun(name).filter(JobEntry::isRunning).isEmpty()
+              ? new Result.Command("CANCEL JOB")
+              : cancel(name);
+      case JobStatement.ResumeJob _ -> {
+        scope.caller().commitBefore("resuming a job");
+        yield schedules.resume(name) && lastRun(name).map(JobEntry::failure).isEmpty()
+            ? new Result.Command("RESUME JOB")
+            : resume(name);
+      }
       case JobStatement.DropJob drop -> drop(name, drop.ifExists());
     };
+  }
+
+  private Optional<JobEntry> lastRun(String name) {
+    return new Draft(store.cached()).get(JobEntry.KEYSPACE, name);
   }
 
   private Result submit(String name, DataStatement statement) {
@@ -72,34 +92,21 @@ public final class JobCommands {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return new Result.Command("SUBMIT JOB");
     }
-    if (jobs.runningJobs().size() >= MAX_RUNNING) {
+    if (jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "at most " + MAX_RUNNING + " jobs can run at once");
+          "at most " + Jobs.MAX_RUNNING + " jobs can run at once");
     }
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
       JobDefinition definition = define(statement, trial);
-      check(scope.user(), definition, trial);
+      definition.check(scope.services(), scope.user(), trial);
       store.bookmark(definition.catalogVersion());
-      var job =
-          new JobEntry(
-              name,
-              Activity.newId(),
-              scope.user(),
-              Instant.now(),
-              JobEntry.State.RUNNING,
-              1,
-              self(),
-              Progress.NONE,
-              null,
-              null);
+      var job = JobEntry.submitted(name, scope.user(), self());
       commit(
           catalog -> {
             if (!isSubmitted(catalog, name, statement)) {
-              catalog.put(JobEntry.KEYSPACE, name, job);
-              catalog.put(JobDefinition.KEYSPACE, name, definition);
-              catalog.add(trial.pin(name));
+              definition.submit(catalog, job, trial);
             }
           });
       jobs.announce(job);
@@ -119,27 +126,18 @@ public final class JobCommands {
         new TreeMap<>());
   }
 
-  /** Binds and plans the statement, so that a mistake or a missing privilege shows at once. */
-  private void check(String user, JobDefinition definition, Work trial) {
-    var caller = new JobCaller(store, user, definition, trial, () -> true, null);
-    var activity = new Activity(user, definition.sql());
-    new Writes(new Scope(scope.services(), caller, activity, definition.parameters()))
-        .check(definition.statement());
-  }
-
   /** Fails if the name belongs to another statement or another user. */
   private boolean isSubmitted(Draft catalog, String name, DataStatement statement) {
+    if (catalog.contains(Schedule.KEYSPACE, name)) {
+      throw nameIsTaken(name);
+    }
     Optional<JobEntry> job = catalog.get(JobEntry.KEYSPACE, name);
     if (job.isEmpty()) {
       return false;
     }
     JobDefinition definition = catalog.require(JobDefinition.KEYSPACE, name);
-    if (!job.get().user().equals(scope.user())
-        || !definition.sql().equals(statement.sql())
-        || !definition.parameters().equals(scope.parameters())) {
-      throw new SqlException(
-          SqlState.DUPLICATE_OBJECT,
-          "job \"" + name + "\" already exists, with another statement or another owner");
+    if (!job.get().user().equals(scope.user()) || !definition.isOf(statement, scope.parameters())) {
+      throw nameIsTaken(name);
     }
     Instant ended = job.get().ended();
     if (job.get().state() == JobEntry.State.COMMITTED
@@ -154,6 +152,12 @@ public final class JobCommands {
     return true;
   }
 
+  static SqlException nameIsTaken(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "job \"" + name + "\" already exists, with another statement, schedule or owner");
+  }
+
   private Result waitFor(String name) {
     Principal principal = scope.principal();
     JobEntry job = owned(new Draft(store.snapshot()), name, principal);
@@ -161,13 +165,18 @@ public final class JobCommands {
       JobEntry awaited = job;
       scope.activity().reportProgressOf(() -> jobs.progress(awaited));
       scope.activity().pause(POLL);
-      job = owned(new Draft(store.cached()), name, principal);
+      var catalog = new Draft(store.cached());
+      // The next run of its schedule may have begun.
+      job =
+          catalog
+              .get(Schedule.RUNS, Schedule.key(awaited))
+              .orElseGet(() -> owned(catalog, name, principal));
     }
     Failure failure = job.failure();
     if (failure != null) {
       throw new SqlException(failure.state(), "job \"" + name + "\": " + failure.message());
     }
-    job.progress().nullNotice().ifPresent(scope.caller()::notice);
+    job.progress().remarks().forEach(scope.caller()::notice);
     return Result.Rows.of(
         RESULT_COLUMNS,
         List.of(List.of(name, "committed", job.progress().rowsDone())),
@@ -189,16 +198,14 @@ public final class JobCommands {
   }
 
   private Result resume(String name) {
-    scope.caller().commitBefore("resuming a job");
     JobEntry job = owned(new Draft(store.snapshot()), name, scope.principal());
     refuseUnlessStopped(job);
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
     JobDefinition stored = new Draft(store.cached()).require(JobDefinition.KEYSPACE, name);
-    JobDefinition definition =
-        stored.withSettings(stored.settings().withPolicyAndBudgetsOf(scope.caller().settings()));
+    JobDefinition definition = stored.withPolicyAndBudgetsOf(scope.caller().settings());
     try (var trial = scope.services().beginAt(definition.catalogVersion())) {
-      check(job.user(), definition, trial);
+      definition.check(scope.services(), job.user(), trial);
     }
     change(
         name,
@@ -222,18 +229,25 @@ public final class JobCommands {
   }
 
   private Result drop(String name, boolean ifExists) {
-    boolean missing = ifExists && !new Draft(store.snapshot()).contains(JobEntry.KEYSPACE, name);
-    if (!scope.skips(missing, () -> JobEntry.KEYSPACE.missing(name))) {
-      JobEntry job =
-          change(
-              name,
-              (catalog, now) -> {
-                refuseIf(now.isRunning(), name, "is running: cancel it first");
-                catalog.remove(JobEntry.KEYSPACE, name);
-                catalog.remove(JobDefinition.KEYSPACE, name);
-                JobFiles.release(catalog, name);
-              });
-      JobFiles.deleteSoon(scope.services(), job);
+    var before = new Draft(store.snapshot());
+    boolean missing =
+        !before.contains(JobEntry.KEYSPACE, name) && !before.contains(Schedule.KEYSPACE, name);
+    if (!scope.skips(ifExists && missing, () -> JobEntry.KEYSPACE.missing(name))) {
+      Principal principal = scope.principal();
+      commit(
+          catalog -> {
+            if (!ScheduleCommands.drop(catalog, name, principal)
+                || catalog.contains(JobEntry.KEYSPACE, name)) {
+              refuseIf(
+                  owned(catalog, name, principal).isRunning(), name, "is running: cancel it first");
+              catalog.remove(JobEntry.KEYSPACE, name);
+              catalog.remove(JobDefinition.KEYSPACE, name);
+              JobFiles.release(catalog, name);
+            }
+          });
+      before
+          .get(JobEntry.KEYSPACE, name)
+          .ifPresent(job -> JobFiles.deleteSoon(scope.services(), job));
     }
     return new Result.Command("DROP JOB");
   }
@@ -261,10 +275,14 @@ public final class JobCommands {
 
   private static JobEntry owned(Draft catalog, String name, Principal principal) {
     JobEntry job = catalog.require(JobEntry.KEYSPACE, name);
-    if (!principal.oversees(job.user())) {
+    requireOverseer(principal, job.user());
+    return job;
+  }
+
+  static void requireOverseer(Principal principal, String owner) {
+    if (!principal.oversees(owner)) {
       principal.requireAdministrator("use another user's job");
     }
-    return job;
   }
 
   private static void refuseIf(boolean condition, String name, String reason) {

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
@@ -36,6 +37,20 @@ public record JobEntry(
     COMMITTED,
     FAILED,
     CANCELLED
+  }
+
+  static JobEntry submitted(String name, String user, Peer holder) {
+    return new JobEntry(
+        name,
+        Activity.newId(),
+        user,
+        Instant.now(),
+        State.RUNNING,
+        1,
+        holder,
+        Progress.NONE,
+        null,
+        null);
   }
 
   boolean isRunning() {

@@ -14,6 +14,7 @@ public final class JobOwners {
 
   public static void cancelAll(Draft catalog, String user) {
     var reason = new SqlException(SqlState.QUERY_CANCELED, "its user may no longer log in");
+    schedulesOf(catalog, user).forEach(schedule -> schedule.paused().put(catalog));
     ownedBy(catalog, user)
         .filter(JobEntry::isRunning)
         .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason)));
@@ -21,6 +22,10 @@ public final class JobOwners {
 
   /** A job that is running starts again as its new user. */
   public static void reassign(Draft catalog, String user, String heir) {
+    schedulesOf(catalog, user).forEach(schedule -> schedule.ownedBy(heir).put(catalog));
+    catalog.list(Schedule.RUNS).stream()
+        .filter(run -> run.user().equals(user))
+        .forEach(run -> catalog.put(Schedule.RUNS, Schedule.key(run), run.ownedBy(heir)));
     ownedBy(catalog, user)
         .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.ownedBy(heir)));
   }
@@ -35,5 +40,9 @@ public final class JobOwners {
 
   private static Stream<JobEntry> ownedBy(Draft catalog, String user) {
     return catalog.list(JobEntry.KEYSPACE).stream().filter(job -> job.user().equals(user));
+  }
+
+  private static Stream<Schedule> schedulesOf(Draft catalog, String user) {
+    return catalog.list(Schedule.KEYSPACE).stream().filter(each -> each.user().equals(user));
   }
 }

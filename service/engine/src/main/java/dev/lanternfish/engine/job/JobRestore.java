@@ -16,6 +16,7 @@ public final class JobRestore {
     var reason = new SqlException(SqlState.QUERY_CANCELED, "the store was restored from a backup");
     Edit pause =
         catalog -> {
+          catalog.list(Schedule.KEYSPACE).forEach(schedule -> schedule.paused().put(catalog));
           for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
             if (job.isRunning()) {
               catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason));

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,8 @@ public final class Jobs {
    * cancel, and pauses.
    */
   private static final Duration FRESHNESS = Duration.ofMillis(2500);
+
+  static final int MAX_RUNNING = 1000;
 
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
@@ -154,15 +157,16 @@ public final class Jobs {
         .flatMap(Arrays::stream)
         .forEach(claim -> live.put(claim.queryId(), claim.progress()));
     Principal viewer = scope.principal();
-    return new Draft(scope.services().catalog().snapshot())
-        .list(JobEntry.KEYSPACE).stream()
-            .filter(job -> viewer.oversees(job.user()))
-            .map(
-                job ->
-                    job.isRunning()
-                        ? job.withProgress(live.getOrDefault(job.queryId(), job.progress()))
-                        : job)
-            .toList();
+    var catalog = new Draft(scope.services().catalog().snapshot());
+    return Stream.concat(
+            catalog.list(Schedule.RUNS).stream(), catalog.list(JobEntry.KEYSPACE).stream())
+        .filter(job -> viewer.oversees(job.user()))
+        .map(
+            job ->
+                job.isRunning()
+                    ? job.withProgress(live.getOrDefault(job.queryId(), job.progress()))
+                    : job)
+        .toList();
   }
 
   public static String sql(Scope scope, JobEntry job) {

@@ -13,6 +13,8 @@ import dev.lanternfish.engine.activity.UsageEntry;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.Jobs;
+import dev.lanternfish.engine.job.Schedule;
+import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.query.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +43,7 @@ final class SystemTables {
   private SystemTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(queries(), plans(), callSites(), jobs(), nodes(), usage());
+    return List.of(queries(), plans(), callSites(), jobs(), schedules(), nodes(), usage());
   }
 
   private static List<QueryInfo> queries(Scope scope, boolean withPlans) {
@@ -90,6 +92,17 @@ final class SystemTables {
         .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
         .number("active_seconds", job -> job.entry().progress().activeSeconds())
         .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null));
+  }
+
+  private static BuiltInTable<Schedule> schedules() {
+    return BuiltInTable.inSystem("schedules", Schedules::list)
+        .text("name", Schedule::name)
+        .text("state", schedule -> schedule.next() == null ? "paused" : "active")
+        .text("schedule", Schedule::cron)
+        .text("time_zone", schedule -> schedule.timeZone().getId())
+        .instant("next_run_at", Schedule::next)
+        .text("user_name", Schedule::user)
+        .text("sql", Schedule::sql);
   }
 
   /** The columns that statements and jobs share. */

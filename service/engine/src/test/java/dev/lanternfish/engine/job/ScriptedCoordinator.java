@@ -23,6 +23,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Storage;
 import io.trino.spi.Page;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,6 +119,12 @@ public final class ScriptedCoordinator implements AutoCloseable {
     try (LocalSession session = coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
       session.query(sql);
     }
+  }
+
+  /** Starts the scheduled runs that are due at a time. */
+  void tick(Instant time) {
+    catalog.snapshot();
+    coordinator.startScheduledJobs(time);
   }
 
   Plan nextPlan() throws InterruptedException {

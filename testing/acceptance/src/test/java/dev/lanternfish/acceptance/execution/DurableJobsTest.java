@@ -34,30 +34,32 @@ class DurableJobsTest {
   private static final int FILES = 12;
   private static final int ROWS = 1200;
 
-  /** Stamps each row when its answer has come, which shows whether it was done again later. */
-  private static final String STAMPED = "$ask || '|' || clock_timestamp()";
+  /** Each row is stamped once it has its answer, which shows whether it was done again later. */
+  private static final String SELECT =
+      "SELECT id, a || '|' || CASE WHEN a IS NOT NULL THEN clock_timestamp() END AS answer"
+          + " FROM (SELECT id, $ask AS a FROM %s) asked";
 
-  private static final String SELECT = "SELECT id, " + STAMPED + " AS answer FROM ";
   private static final String CREATE = "CREATE TABLE $job AS " + SELECT;
-  private static final String UPDATE = "UPDATE $job SET answer = " + STAMPED;
+  private static final String UPDATE = "UPDATE $job SET answer = $ask || '|' || clock_timestamp()";
 
   private static final Map<String, String> PLANS =
       Map.of(
           "small_join",
-          CREATE + "tickets JOIN (SELECT n FROM tens WHERE random() < 2) s ON n = id % 10",
+          from(CREATE, "tickets JOIN (SELECT n FROM tens WHERE random() < 2) s ON n = id % 10"),
           "large_join",
-          CREATE
-              + "tickets JOIN (SELECT id AS n FROM tickets) s ON n = id FULL JOIN tens t ON t.n + 1 = id",
+          from(
+              CREATE,
+              "tickets JOIN (SELECT id AS n FROM tickets) s ON n = id FULL JOIN tens t ON t.n + 1 = id"),
           "grouped",
-          CREATE + "(SELECT id, min(body) AS body FROM tickets GROUP BY id) g",
+          from(CREATE, "(SELECT id, min(body) AS body FROM tickets GROUP BY id) g"),
           "numbered",
-          CREATE + "(SELECT row_number() OVER (ORDER BY id) AS id, body FROM tickets) w",
+          from(CREATE, "(SELECT row_number() OVER (ORDER BY id) AS id, body FROM tickets) w"),
           "first_rows",
-          CREATE + "(SELECT * FROM tickets ORDER BY id LIMIT 5000) f",
+          from(CREATE, "(SELECT * FROM tickets ORDER BY id LIMIT 5000) f"),
           "regrouped",
           "CREATE TABLE $job AS SELECT id, min(answer) AS answer FROM ("
-              + SELECT
-              + "tickets) a GROUP BY id",
+              + from(SELECT, "tickets")
+              + ") a GROUP BY id",
           "updated",
           UPDATE,
           "merged",
@@ -103,6 +105,10 @@ class DurableJobsTest {
         ("SUBMIT JOB $job AS " + statement)
             .replace("$ask", "ai_summarize('[tag:$job] ' || body, model => '$job')")
             .replace("$job", job));
+  }
+
+  private static String from(String query, String source) {
+    return query.replace("%s", source);
   }
 
   private static Traffic traffic(String job) {
@@ -207,7 +213,7 @@ class DurableJobsTest {
   @Test
   void aJobThatMeetsOtherWritersRedoesOnlyWhatTheyTouched() throws Exception {
     define("raced", UPDATE);
-    submit("raced", UPDATE);
+    submit("raced", "UPDATE $job SET answer = $ask");
     stallPartWay(Set.of("raced"));
     sql.run("UPDATE raced SET body = body WHERE id = 1");
     sql.run("ALTER TABLE raced ADD COLUMN note text");
@@ -244,8 +250,7 @@ class DurableJobsTest {
     sql.run("CREATE TABLE filled (id bigint, answer text)");
     String fill =
         "INSERT INTO filled "
-            + SELECT
-            + "tickets WHERE id <= 100 AND id NOT IN (SELECT id FROM filled)";
+            + from(SELECT, "tickets WHERE id <= 100 AND id NOT IN (SELECT id FROM filled)");
     sql.run("SET max_model_calls = 10");
     submit("filled", fill);
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB filled"))
@@ -265,7 +270,7 @@ class DurableJobsTest {
     define("pinned", "CREATE");
     rig.createTickets("source", 2, 20);
     cluster.gateway().configure(Map.of("stalled", true));
-    submit("pinned", CREATE + "source");
+    submit("pinned", from(CREATE, "source"));
     sql.run("CANCEL JOB pinned");
     sql.run("TRUNCATE source");
     try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"));

@@ -1,0 +1,69 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.settings.Settings;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job that runs at each tick. Its latest run is the job of the same name.
+ *
+ * @param template each run has this definition, on a snapshot and at a time of its own
+ * @param next when the next run is due, which is in the past while the last is still running; null
+ *     while it is paused
+ */
+public record Schedule(
+    String name, String user, String cron, JobDefinition template, @Nullable Instant next) {
+  static final Keyspace<Schedule> KEYSPACE = Keyspace.of("schedule", Schedule.class);
+
+  /** Its earlier runs, by the path of its name and their query ids. */
+  static final Keyspace<JobEntry> RUNS = Keyspace.of("schedule-run", JobEntry.class);
+
+  public String sql() {
+    return template.sql();
+  }
+
+  public ZoneId timeZone() {
+    return template.settings().timeZone();
+  }
+
+  boolean isSubmittedAs(Schedule other) {
+    return user.equals(other.user)
+        && cron.equals(other.cron)
+        && template.isOf(other.template.statement(), other.template.parameters());
+  }
+
+  Schedule dueAfter(Instant time) {
+    return new Schedule(name, user, cron, template, Ticks.after(time, cron, timeZone()));
+  }
+
+  Schedule paused() {
+    return new Schedule(name, user, cron, template, null);
+  }
+
+  Schedule ownedBy(String heir) {
+    return new Schedule(name, heir, cron, template, next);
+  }
+
+  Schedule withPolicyAndBudgetsOf(Settings settings) {
+    return new Schedule(name, user, cron, template.withPolicyAndBudgetsOf(settings), next);
+  }
+
+  void put(Draft catalog) {
+    catalog.put(KEYSPACE, name, this);
+  }
+
+  List<JobEntry> earlierRuns(Draft catalog) {
+    return catalog.list(RUNS, name).stream()
+        .sorted(Comparator.comparing(JobEntry::submitted))
+        .toList();
+  }
+
+  static String key(JobEntry run) {
+    return Keyspace.path(run.name(), run.queryId());
+  }
+}

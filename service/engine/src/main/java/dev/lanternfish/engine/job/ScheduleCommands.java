@@ -1,0 +1,131 @@
+package dev.lanternfish.engine.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.settings.Settings;
+import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.store.catalog.Catalog;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** What the statements about jobs do to a schedule, apart from its latest run. */
+final class ScheduleCommands {
+  private static final int MAX_SCHEDULES = 1000;
+
+  private final Scope scope;
+  private final Consumer<Edit> commit;
+
+  ScheduleCommands(Scope scope, Consumer<Edit> commit) {
+    this.scope = scope;
+    this.commit = commit;
+  }
+
+  /** The same SUBMIT again does nothing, at any time. */
+  void create(String name, String cron, JobDefinition definition, Work trial) {
+    var schedule =
+        new Schedule(name, scope.user(), cron, definition.at(definition.now(), 0), null)
+            .dueAfter(Instant.now());
+    if (exists(trial.catalog(), schedule)) {
+      scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
+      return;
+    }
+    definition.check(scope.services(), scope.user(), trial);
+    commit.accept(
+        catalog -> {
+          if (!exists(catalog, schedule)) {
+            if (catalog.list(Schedule.KEYSPACE).size() >= MAX_SCHEDULES) {
+              throw new SqlException(
+                  SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                  "at most " + MAX_SCHEDULES + " jobs can have a schedule");
+            }
+            schedule.put(catalog);
+          }
+        });
+  }
+
+  private static boolean exists(Draft catalog, Schedule wanted) {
+    Optional<Schedule> found = catalog.get(Schedule.KEYSPACE, wanted.name());
+    if (found.isPresent()
+        ? !found.get().isSubmittedAs(wanted)
+        : catalog.contains(JobEntry.KEYSPACE, wanted.name())) {
+      throw JobCommands.nameIsTaken(wanted.name());
+    }
+    return found.isPresent();
+  }
+
+  /** Returns at once if the name is no schedule's. */
+  void awaitFirstRun(String name) {
+    Principal principal = scope.principal();
+    Catalog store = scope.services().catalog();
+    for (var catalog = new Draft(store.snapshot());
+        owned(catalog, name, principal).orElse(null) instanceof Schedule schedule
+            && !catalog.contains(JobEntry.KEYSPACE, name);
+        catalog = new Draft(store.cached())) {
+      if (schedule.next() == null) {
+        throw new SqlException(
+            SqlState.QUERY_CANCELED, "job \"" + name + "\" was paused before its first run");
+      }
+      scope.activity().pause(JobCommands.POLL);
+    }
+  }
+
+  /** Returns whether the name is a schedule's. */
+  boolean pause(String name) {
+    return change(name, Schedule::paused).isPresent();
+  }
+
+  /** Returns whether the name is that of a schedule that was paused. */
+  boolean resume(String name) {
+    Settings settings = scope.caller().settings();
+    return change(
+            name,
+            schedule ->
+                schedule.next() == null
+                    ? schedule.dueAfter(Instant.now()).withPolicyAndBudgetsOf(settings)
+                    : schedule)
+        .filter(before -> before.next() == null)
+        .isPresent();
+  }
+
+  /** Returns the schedule as it was. */
+  private Optional<Schedule> change(String name, UnaryOperator<Schedule> change) {
+    Principal principal = scope.principal();
+    var before = new AtomicReference<Optional<Schedule>>();
+    commit.accept(
+        catalog -> {
+          Optional<Schedule> schedule = owned(catalog, name, principal);
+          before.set(schedule);
+          schedule.map(change).ifPresent(changed -> changed.put(catalog));
+        });
+    return requireNonNull(before.get());
+  }
+
+  /** A part of DROP JOB. Returns whether the name was a schedule's. */
+  static boolean drop(Draft catalog, String name, Principal principal) {
+    Optional<Schedule> schedule = owned(catalog, name, principal);
+    if (schedule.isPresent()) {
+      schedule
+          .get()
+          .earlierRuns(catalog)
+          .forEach(run -> catalog.remove(Schedule.RUNS, Schedule.key(run)));
+      catalog.remove(Schedule.KEYSPACE, name);
+    }
+    return schedule.isPresent();
+  }
+
+  private static Optional<Schedule> owned(Draft catalog, String name, Principal principal) {
+    Optional<Schedule> schedule = catalog.get(Schedule.KEYSPACE, name);
+    schedule.ifPresent(found -> JobCommands.requireOverseer(principal, found.user()));
+    return schedule;
+  }
+}

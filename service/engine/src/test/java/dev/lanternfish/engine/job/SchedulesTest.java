@@ -1,0 +1,169 @@
+package dev.lanternfish.engine.job;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.store.InMemoryStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SchedulesTest {
+  private static final String SUBMIT =
+      "SUBMIT JOB nightly SCHEDULE '0 2 * * *' AS INSERT INTO digest SELECT generate_series(1, 9)";
+
+  private final InMemoryStore store = new InMemoryStore();
+  @AutoClose private final ScriptedCoordinator first = new ScriptedCoordinator("first", store);
+  @AutoClose private final ScriptedCoordinator second = new ScriptedCoordinator("second", store);
+  private Instant firstTick;
+
+  @BeforeEach
+  void submit() {
+    first.run("CREATE TABLE digest (id int)");
+    first.run(SUBMIT);
+    firstTick = requireNonNull(schedule().next());
+  }
+
+  private Schedule schedule() {
+    return new Draft(first.catalog.snapshot()).require(Schedule.KEYSPACE, "nightly");
+  }
+
+  private List<JobEntry.State> runs() {
+    var catalog = new Draft(first.catalog.snapshot());
+    return Stream.concat(
+            schedule().earlierRuns(catalog).stream(),
+            catalog.get(JobEntry.KEYSPACE, "nightly").stream())
+        .map(JobEntry::state)
+        .toList();
+  }
+
+  private Instant night(int number) {
+    return firstTick.plus(Duration.ofDays(number));
+  }
+
+  private void finish(ScriptedCoordinator.Plan plan) {
+    plan.end.complete(null);
+    await().until(() -> !first.job("nightly").isRunning());
+    first.run("WAIT FOR JOB nightly");
+  }
+
+  private static void assertFails(ScriptedCoordinator coordinator, String sql, String state) {
+    assertThatThrownBy(() -> coordinator.run(sql))
+        .isInstanceOfSatisfying(
+            SqlException.class, error -> assertThat(error.state().code()).isEqualTo(state));
+  }
+
+  @Test
+  void aTickRunsOnceWhicheverCoordinatorsSeeIt() throws Exception {
+    first.tick(firstTick.minusSeconds(1));
+    assertThat(runs()).isEmpty();
+
+    Stream.of(first, second).parallel().forEach(coordinator -> coordinator.tick(firstTick));
+    ScriptedCoordinator holder =
+        first.job("nightly").holder().name().equals("first") ? first : second;
+    ScriptedCoordinator.Plan plan = holder.nextPlan();
+    assertThat(plan.context.now()).isEqualTo(firstTick);
+    finish(plan);
+    first.tick(firstTick.plusSeconds(1));
+    second.tick(firstTick.minus(Duration.ofHours(1)));
+
+    assertThat(runs()).containsExactly(JobEntry.State.COMMITTED);
+  }
+
+  @Test
+  void runsNeverOverlapAndMissedTicksMakeOneRun() throws Exception {
+    first.tick(night(0));
+    ScriptedCoordinator.Plan slow = first.nextPlan();
+    second.tick(night(3));
+    assertThat(runs()).containsExactly(JobEntry.State.RUNNING);
+
+    finish(slow);
+    second.tick(night(3));
+    finish(second.nextPlan());
+    second.tick(night(3));
+
+    assertThat(runs()).containsExactly(JobEntry.State.COMMITTED, JobEntry.State.COMMITTED);
+    assertThat(schedule().next()).isEqualTo(night(4));
+  }
+
+  @Test
+  void aRunThatCannotStartFailsAndTheNextSeesNewTables() throws Exception {
+    first.run("DROP TABLE digest");
+    first.tick(night(0));
+    assertFails(second, "WAIT FOR JOB nightly", "42P01");
+
+    second.run("CREATE TABLE digest (id bigint)");
+    first.tick(night(1));
+    finish(first.nextPlan());
+
+    assertThat(runs()).containsExactly(JobEntry.State.FAILED, JobEntry.State.COMMITTED);
+  }
+
+  @Test
+  void cancelPausesItAndDropForgetsIt() throws Exception {
+    first.tick(night(0));
+    first.nextPlan();
+    assertFails(second, "DROP JOB nightly", "55000");
+    second.run("CANCEL JOB nightly");
+    first.tick(night(5));
+    assertThat(runs()).containsExactly(JobEntry.State.CANCELLED);
+
+    second.run("RESUME JOB nightly");
+    finish(second.nextPlan());
+    first.tick(night(6));
+    finish(first.nextPlan());
+    second.run("DROP JOB nightly");
+
+    var catalog = new Draft(first.catalog.snapshot());
+    assertThat(catalog.list(Schedule.RUNS)).isEmpty();
+    assertFails(first, "WAIT FOR JOB nightly", "42704");
+  }
+
+  @Test
+  void aUserWhoMayNotLogInRunsNothing() {
+    first.run("CREATE USER ana PASSWORD 'a long password'");
+    first.run("REASSIGN OWNED BY admin TO ana");
+    first.run("ALTER USER ana NOLOGIN");
+    first.tick(night(0));
+    assertThat(runs()).isEmpty();
+  }
+
+  @Test
+  void onlyTheSameSubmitIsARetry() {
+    second.run(SUBMIT);
+    assertFails(second, SUBMIT.replace("0 2", "0 3"), "42710");
+    assertFails(second, SUBMIT.replace("SCHEDULE '0 2 * * *'", ""), "42710");
+    for (String cron :
+        List.of("", "nightly", "0 25 * * *", "0 2 * *", "0 0 30 2 *", "*/0 * * * *")) {
+      assertFails(
+          second, SUBMIT.replace("JOB nightly", "JOB b").replace("0 2 * * *", cron), "22023");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30 2 * * *, 2027-03-27T01:30:00Z, 2027-03-28T01:30:00Z",
+    "30 2 * * *, 2027-03-28T01:30:00Z, 2027-03-29T00:30:00Z",
+    "30 2 * * *, 2027-10-30T00:30:00Z, 2027-10-31T00:30:00Z",
+    "30 2 * * *, 2027-10-31T00:30:00Z, 2027-11-01T01:30:00Z",
+    "30 2 * * *, 2027-10-31T01:10:00Z, 2027-11-01T01:30:00Z",
+    "30 * * * *, 2027-10-31T00:30:00Z, 2027-10-31T01:30:00Z",
+    "0 9 * * MON-FRI, 2027-01-08T08:00:00.2Z, 2027-01-11T08:00:00Z"
+  })
+  void aTimeOfDayComesOnceADayWhenClocksChange(String cron, Instant after, Instant next) {
+    assertThat(Ticks.after(after, cron, ZoneId.of("Europe/Berlin"))).isEqualTo(next);
+  }
+}
