@@ -147,6 +147,15 @@ class BackupTest {
   }
 
   @Test
+  void aFileThatTheBackupHasLostIsCopiedAgain() {
+    Backup.run(store, backup, LAYOUT);
+    backup.delete(backup.list("tables/").getFirst().key());
+
+    assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isOne();
+    assertThat(Verification.of(backup, LAYOUT).problems()).isEmpty();
+  }
+
+  @Test
   void anInterruptedBackupLeavesTheLastOneUsableAndIsCarriedOn() {
     Backup.run(store, backup, LAYOUT);
     original.commit(transaction -> transaction.truncate(T));

@@ -1,6 +1,7 @@
 package dev.lanternfish.store.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,11 +9,13 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -212,6 +215,44 @@ class LogSafetyTest {
 
     increment(catalog, 1);
     assertThat(countOnANewNode()).isEqualTo(506);
+  }
+
+  @Test
+  void theFloorsOwnNumberIsPrunedToo() {
+    increment(catalog, 299);
+    beforePut = () -> runAndPrune(201);
+
+    assertFails(() -> increment(catalog, 1), SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "paused");
+  }
+
+  @Test
+  void aLoneCheckpointFallsBackOnTheLog() {
+    runAndPrune(150);
+    store.put(store.list("catalog/checkpoints/").getFirst().key(), new byte[1]);
+
+    assertThat(countOnANewNode()).isEqualTo(150);
+  }
+
+  @Test
+  void theEntryThatBeganAFormatIsNeverFreeAgain() {
+    increment(catalog, 4);
+    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), "").put());
+
+    runAndPrune(500);
+
+    assertThat(store.get(CatalogLog.entryKey(5))).hasValue(CatalogLog.BLANK);
+  }
+
+  @Test
+  void anEntryIsOldOnlyIfBothClocksSaySo() {
+    Instant now = Instant.now();
+    for (int storeIsAheadDays : new int[] {-9, 9}) {
+      Catalog skewed = new Catalog(new InMemoryStore(() -> now.plus(storeIsAheadDays, DAYS)));
+      increment(skewed, 3);
+
+      assertThat(skewed.versionAt(now.plus(storeIsAheadDays / 2, DAYS))).isZero();
+      assertThat(skewed.versionAt(now.plus(10, DAYS))).isEqualTo(3);
+    }
   }
 
   @Test

@@ -1,0 +1,201 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.StoreIdentity;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The edges of what is kept: horizons, pins, and reading the past. */
+class RetentionTest {
+  private static final TableName U = new TableName("public", "u");
+  private static final List<TableColumn> COLUMNS = List.of(column("id", SqlType.BIGINT));
+
+  private Instant now = Instant.now();
+  private boolean refusesDeletes;
+  private final ObjectStore store =
+      new InMemoryStore(() -> now) {
+        @Override
+        public void delete(String key) {
+          if (refusesDeletes) {
+            throw StoreException.unclear("no reply", null);
+          }
+          super.delete(key);
+        }
+      };
+  private final Warehouse one = new Warehouse(store);
+  private final Warehouse other = new Warehouse(store);
+
+  @BeforeEach
+  void createTable() {
+    one.create("", column("id", SqlType.BIGINT));
+    one.insert(List.of(row(1L)));
+  }
+
+  private void passDays() {
+    other.catalog.commit(_ -> Change.NONE.put("traffic", now));
+    now = now.plus(Duration.ofDays(2));
+  }
+
+  private long pin() {
+    try (Transaction trial = one.tables.begin()) {
+      long version = trial.catalog().version();
+      trial.table(T);
+      one.catalog.bookmark(version);
+      one.catalog.commit(_ -> trial.pin("job"));
+      return version;
+    }
+  }
+
+  private List<List<Object>> readAsOf(TableName name, Instant time) {
+    Warehouse cold = new Warehouse(store);
+    try (Transaction transaction = cold.tables.begin()) {
+      return cold.read(transaction.tableAsOf(name, time).source());
+    }
+  }
+
+  private static void assertNotKept(ThrowingCallable read, String reason) {
+    assertFails(read, SqlState.INVALID_PARAMETER_VALUE, reason);
+  }
+
+  @Test
+  void theVersionAtTheHorizonAndTheLogAfterItAreKept() {
+    Instant before = Instant.now();
+    now = now.plus(Duration.ofDays(2));
+    one.commit(transaction -> transaction.truncate(T));
+    IntStream.range(0, 400).forEach(n -> other.catalog.commit(_ -> Change.NONE.put("traffic", n)));
+
+    one.collect(now);
+
+    assertThat(readAsOf(T, before)).containsExactly(row(1L));
+  }
+
+  @Test
+  void rowsOfAFileThatIsGoneAreNotBroughtBackByItsRewrite() {
+    List<String> files = one.table().files();
+    List<WrittenFile> rewritten = one.write(one.table(), List.of(row(1L)));
+    other.commit(transaction -> transaction.truncate(T));
+
+    assertFails(
+        () -> one.commit(transaction -> transaction.replace(T, files, rewritten)),
+        SqlState.SERIALIZATION_FAILURE,
+        "concurrent");
+  }
+
+  @Test
+  void aCoordinatorThatCannotBeAskedIsProtectedByItsPin() {
+    try (Transaction reading = one.tables.begin()) {
+      other.commit(transaction -> transaction.truncate(T));
+      passDays();
+      one.collect(now.minus(Duration.ofDays(3)));
+
+      other.collect(now);
+
+      assertThat(new Warehouse(store).read(reading)).containsExactly(row(1L));
+    }
+  }
+
+  @Test
+  void aPinSparesOnlyItsJobFromBeingTooOld() {
+    try (Transaction paused = one.tables.begin()) {
+      one.insert(paused, List.of(row(2L)));
+      assertThat(pin()).isEqualTo(paused.catalog().version());
+      passDays();
+      other.collect(now);
+
+      assertFails(paused::commit, SqlState.SERIALIZATION_FAILURE, "too old");
+    }
+  }
+
+  @Test
+  void aJobWhoseBookmarkCannotBeReadKeepsItsTables() {
+    long version = pin();
+    one.commit(transaction -> transaction.drop(T));
+    String key = store.list("catalog/bookmarks/").getFirst().key();
+    byte[] bookmark = store.get(key).orElseThrow();
+    store.put(key, new byte[1]);
+    passDays();
+
+    other.collect(now);
+
+    store.put(key, bookmark);
+    Warehouse cold = new Warehouse(store);
+    try (Transaction job = cold.tables.beginAt(version)) {
+      assertThat(cold.read(job)).containsExactly(row(1L));
+    }
+  }
+
+  @Test
+  void eachRunOfAJobMakesItsTableInOneFolder() {
+    long version = pin();
+    try (Transaction first = one.tables.beginAt(version);
+        Transaction second = other.tables.beginAt(version)) {
+      assertThat(first.create(U, COLUMNS, Map.of()).metadata().location())
+          .isEqualTo(second.create(U, COLUMNS, Map.of()).metadata().location());
+    }
+  }
+
+  @Test
+  void anUnmarkedFolderIsRememberedThroughASweepThatFailed() {
+    one.catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), store.uri("")).put());
+    one.commit(transaction -> transaction.drop(T));
+    passDays();
+    refusesDeletes = true;
+    assertFails(() -> one.collect(now), SqlState.IO_ERROR, "no reply");
+    refusesDeletes = false;
+    passDays();
+
+    one.collect(now);
+
+    assertThat(store.list("tables/")).isEmpty();
+  }
+
+  @Test
+  void thePastFollowsATableAndNotItsName() {
+    Instant first = Instant.now();
+    one.commit(transaction -> transaction.create(U, COLUMNS, Map.of()));
+    Instant second = Instant.now();
+    one.commit(
+        transaction -> {
+          transaction.drop(T);
+          transaction.rename(U, T);
+        });
+
+    assertThat(readAsOf(T, second)).isEmpty();
+    assertNotKept(() -> readAsOf(T, first), "did not exist yet");
+  }
+
+  @Test
+  void aVacuumWaitsForAReaderOfThePastAndThenRefusesOthers() {
+    Instant before = Instant.now();
+    one.commit(transaction -> transaction.truncate(T));
+    try (Transaction reading = one.tables.begin()) {
+      Table past = reading.tableAsOf(T, before);
+      one.tables.retain(T, Duration.ZERO);
+      one.collect(now);
+      assertThat(new Warehouse(store).read(past.source())).containsExactly(row(1L));
+    }
+
+    one.collect(now);
+
+    assertNotKept(() -> readAsOf(T, before), "vacuumed");
+    assertThat(readAsOf(T, Instant.now())).isEmpty();
+  }
+}
