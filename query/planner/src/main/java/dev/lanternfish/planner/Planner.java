@@ -11,13 +11,13 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.calls.AggregateByRow;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
 import dev.lanternfish.planner.calls.SkipDroppedGroups;
 import dev.lanternfish.planner.calls.SkipUnjoinedGroups;
+import dev.lanternfish.planner.calls.SubqueryByRow;
 import dev.lanternfish.planner.calls.UnmatchedToAnti;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Sampler;
@@ -108,6 +108,7 @@ public final class Planner {
     List<Variable> outputs = plain.outputs().stream().map(Variable.class::cast).toList();
     Estimator estimator = new Estimator(environment);
     Rel rel = rewrite(plain.rel(), rules(context, estimator, outputs, readInPart));
+    PlanChecker.check(rel, outputs);
     return finish(rel, outputs, target, readInPart, context, estimator);
   }
 
@@ -136,6 +137,7 @@ public final class Planner {
                 smallRows,
                 annotations)
             .plan(rel, outputs, target, readInPart);
+    fragments.forEach(PlanChecker::check);
     List<SiteEstimate> sites = CallEstimator.estimate(rel, estimator);
     DistributedPlan plan =
         new DistributedPlan(
@@ -154,7 +156,7 @@ public final class Planner {
         () ->
             new CallReport(
                 CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context))),
-                UnstoppedSites.notes(rel)),
+                UnstoppedSites.notes(rel, estimator)),
         () -> proxySites.find(rel, plan.limitedSites()),
         proxies ->
             finish(
@@ -185,7 +187,7 @@ public final class Planner {
         everywhere(SubqueriesToJoins::apply),
         prune,
         everywhere(PushDownFilters::apply),
-        everywhere(new AggregateByRow(estimator)::apply),
+        everywhere(new SubqueryByRow(estimator)::apply),
         everywhere(new Decorrelate(estimator)::apply),
         everywhere(InlineAliases::apply),
         everywhere(PushDownFilters::apply),
@@ -206,7 +208,7 @@ public final class Planner {
         everywhere(PushDownFilters::apply),
         prune,
         everywhere(new LiftCalls()::apply),
-        everywhere(rel -> PaceCalls.apply(rel, estimator)));
+        everywhere(new PaceCalls(estimator)::apply));
   }
 
   private static UnaryOperator<Rel> everywhere(UnaryOperator<Rel> rule) {

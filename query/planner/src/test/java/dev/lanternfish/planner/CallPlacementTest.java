@@ -8,11 +8,22 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.ValueRows;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Where calls stand in a plan. EXPLAIN prints parents first, so what is printed later runs earlier.
@@ -115,6 +126,52 @@ class CallPlacementTest {
     assertThat(explain(both + " LIMIT 10000000"))
         .containsOnlyOnce("paced by the LIMIT")
         .containsOnlyOnce("every qualifying group is asked");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SELECT id FROM tickets WHERE ai_filter(body, 'q') UNION ALL SELECT 1 LIMIT 5 | until 5 rows pass
+      SELECT id, count(*) OVER () FROM tickets WHERE ai_filter(body, 'q') LIMIT 5 | LIMIT: a window function needs the answers
+      SELECT team, count(*) FROM tickets WHERE ai_filter(body, 'q') GROUP BY 1 LIMIT 199 | paced by the LIMIT
+      SELECT team, count(*) FROM tickets WHERE ai_filter(body, 'q') GROUP BY 1 LIMIT 200 | LIMIT: GROUP BY, DISTINCT
+      SELECT id FROM tickets JOIN teams ON topic = ai_sentiment(body) ORDER BY team_id LIMIT 5 | LIMIT: ORDER BY starts with the other side
+      WITH r AS (SELECT id, random() FROM tickets ORDER BY ai_sentiment(body) LIMIT 9) SELECT 1 FROM r a JOIN r b USING (id) | LIMIT: ORDER BY needs the answers
+      """)
+  void explainSaysWhetherALimitReachesACallAndIfNotWhy(String sql, String expected) {
+    assertThat(explain(sql)).contains(expected);
+  }
+
+  @Test
+  void theCheckerRefusesABrokenPlan() {
+    Variable unknown = new Variable("unknown", SqlType.BOOLEAN);
+    assertThatThrownBy(() -> PlanChecker.check(new Rel.Filter(Rel.ONE_ROW, unknown), List.of()))
+        .hasMessageContaining("not computed");
+    PlanNode paced =
+        new ModelCall(
+            new ValueRows(List.of(), List.of()),
+            List.of(),
+            List.of(),
+            false,
+            Limit.ALL,
+            Pace.EXACT);
+    assertThatThrownBy(
+            () ->
+                PlanChecker.check(
+                    new Fragment(0, paced, Fragment.Placement.COORDINATOR, Partitioning.GATHER)))
+        .hasMessageContaining("no LIMIT");
+    assertThatThrownBy(
+            () ->
+                PlanChecker.check(
+                    new Fragment(
+                        0,
+                        new Limit(paced, 0, 1),
+                        Fragment.Placement.WORKERS,
+                        Partitioning.GATHER)))
+        .hasMessageContaining("several tasks");
   }
 
   @Test

@@ -44,8 +44,9 @@ public final class FirstMatchOperators implements OperatorPlanner {
           }
           case GroupGate gate -> {
             OpenGroups open = requireNonNull(groups.get(gate));
-            yield planner
-                .buffer(planner.plan(gate.input()))
+            Pipeline input = planner.plan(gate.input());
+            // A buffer would hide from paced calls below how many rows the gate still wants.
+            yield (gate.input().isPaced() ? input : planner.buffer(input))
                 .then(Pipeline.HOLDING_BYTES, context -> new GateOperator(gate, open, context));
           }
           default -> null;

@@ -131,6 +131,12 @@ final class GateOperator implements Operator {
     return true;
   }
 
+  /** An open group's end shows only in the next row. */
+  @Override
+  public long pace(long lackingRows) {
+    return Math.max(groups.lackingGroups(), current != null && current.isWaitingForRows() ? 1 : 0);
+  }
+
   @Override
   public boolean isWorking() {
     return working;

@@ -96,6 +96,10 @@ final class Group {
     return ended && parked.isEmpty() && awaitedRows() == 0;
   }
 
+  boolean isWaitingForRows() {
+    return !isDecided() && parked.isEmpty() && awaitedRows() == 0;
+  }
+
   /** True once, when it is first found to be decided. */
   boolean isNewlyDecided() {
     boolean before = knownDecided;

@@ -97,6 +97,11 @@ final class OpenGroups {
     return wantedGroups > 0 && openedGroups - spareGroups < wantedGroups;
   }
 
+  /** How many more groups it may open. */
+  long lackingGroups() {
+    return canOpen() ? LongMath.saturatedAdd(wantedGroups - openedGroups, spareGroups) : 0;
+  }
+
   Group open(byte[] keys, boolean hasTies) {
     Group group = new Group(openedGroups++, keys, matches, hasTies);
     incomplete.put(group.number, group);

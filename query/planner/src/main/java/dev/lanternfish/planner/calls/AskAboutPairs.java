@@ -23,36 +23,40 @@ import java.util.Objects;
 /**
  * Plans a join that has a model in its condition and must know which pairs match before it puts out
  * a row. Only the pairs that pass the other conditions are asked about. Where any match will do, as
- * for EXISTS, a row's pairs are asked about only until one passes.
+ * for EXISTS, a row's pairs are asked about only until one passes. The groups are the left rows if
+ * they should stream, as here, and otherwise their distinct values.
+ *
+ * <pre>
+ * Join semi on ticket = id AND ai(body)    Filter found
+ *   tickets                                  Aggregate found := bool_or(ai(body)) by ticket row
+ *   notes                                      Join on ticket = id
+ *                                                Number the rows of tickets
+ *                                                notes
+ * </pre>
  */
 record AskAboutPairs(Rel.Join join, Estimator estimator) {
   /** This many pairs can be tried one by one in a few seconds. */
   static final double FEW_PAIRS = 10_000_000;
-
-  /** Left rows that share their values list the same partners again, up to this many times. */
-  private static final double MAX_REPEATS = 10;
-
-  /** Rows that are sorted so that a LIMIT can pace their calls may outnumber those this much. */
-  private static final double MAX_ROWS_FOR_EACH_CALL = 10;
-
-  /** This many are sorted in no time. */
-  private static final double FEW_ROWS = 100_000;
 
   /** Takes the join's left side with what is deferred of it. */
   Deferred apply(Deferred left, Demand demand) {
     List<Term> conjuncts = Logic.conjuncts(join.condition());
     if (join.kind() == JoinKind.LEFT
         && !Terms.isVolatile(join.condition())
-        && demand.mayPace(join.left())
-        && demand.takesFewOf(join.left(), estimator)
-        && canList()
+        && demand.canPace(join.left())
         && pairsAreWorthSorting()) {
       return LeftJoinByRow.apply(join, left, linking());
     }
     if (join.kind().putsOutPairs() || conjuncts.stream().anyMatch(this::nullMatters)) {
       return left.over(asSubquery(conjuncts, false));
     }
-    if (linking().isEmpty()) {
+    // Reading the left side again, to learn whether any row needs the search, would make all its
+    // calls.
+    boolean chains =
+        demand.canPace(join.left())
+            && Rels.hasCalls(join.left())
+            && !conjuncts.stream().allMatch(this::usesRight);
+    if (linking().isEmpty() && !(chains && canList())) {
       return left.over(unlinked(conjuncts));
     }
     boolean betterByRow =
@@ -98,18 +102,16 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
 
   /** Whether it is affordable to list the pairs of each left row. */
   boolean canList() {
-    return pairs().rows() <= FEW_PAIRS || repeatFewPartners(estimator.of(join.left()), linking());
+    Estimate left = estimator.of(join.left());
+    return pairs().rows() <= FEW_PAIRS
+        || Demand.isWorthSorting(left.rows(), left.distinct(List.copyOf(linking())));
   }
 
   private boolean pairsAreWorthSorting() {
     Estimate pairs = pairs();
-    return isWorthSorting(
+    return Demand.isWorthSorting(
         Math.max(pairs.rows(), estimator.of(join.left()).rows()),
         pairs.distinct(List.copyOf(Terms.variables(conditions().costly()))));
-  }
-
-  static boolean isWorthSorting(double rows, double calls) {
-    return rows <= Math.max(FEW_ROWS, calls * MAX_ROWS_FOR_EACH_CALL);
   }
 
   private Estimate pairs() {
@@ -119,10 +121,6 @@ record AskAboutPairs(Rel.Join join, Estimator estimator) {
 
   private CostlyConditions conditions() {
     return CostlyConditions.of(join.condition());
-  }
-
-  static boolean repeatFewPartners(Estimate left, List<Variable> linking) {
-    return left.rows() <= left.distinct(List.copyOf(linking)) * MAX_REPEATS;
   }
 
   /**

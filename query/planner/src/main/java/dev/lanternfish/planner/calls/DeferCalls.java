@@ -1,7 +1,9 @@
 package dev.lanternfish.planner.calls;
 
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Deferred;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
@@ -10,6 +12,15 @@ import java.util.function.UnaryOperator;
 /**
  * Moves every model call up to the node that needs its answer, and every model predicate up to the
  * node that needs its rows. So filters, joins, limits and top-k all come first.
+ *
+ * <pre>
+ * Limit 10                     Compute s := ai(body)
+ *   Join                         Limit 10
+ *     Compute s := ai(body)        Filter ai(subject)
+ *       Filter ai(subject)           Join
+ *         tickets                      tickets
+ *     teams                            teams
+ * </pre>
  *
  * <p>A deferred call is copied into the terms that use it, so a CASE in an outer query guards a
  * call written in an inner one. {@link LiftCalls} makes the copies one again.
@@ -52,33 +63,39 @@ public final class DeferCalls {
               defer(recursive.start().rel(), Demand.ALL),
               defer(recursive.step().rel(), Demand.ALL));
       case Rel.Join join ->
-          new SearchTogether(side -> defer(side, demand.shared()), estimator)
+          new SearchTogether(side -> defer(side, demand.unpaced()), estimator)
               .apply(join, demand)
               .orElseGet(() -> throughJoin(join, demand));
       case Rel.SetOperation union ->
           DeferThroughUnion.apply(
               union,
               union.branches().stream()
-                  .map(branch -> defer(branch.rel(), demand.shared()))
+                  .map(branch -> defer(branch.rel(), demand.on(union, branch.rel(), estimator)))
                   .toList());
-      case Rel.Unary unary -> {
-        Demand below =
-            unary instanceof Rel.Aggregate aggregate
-                ? demand.belowGroups(aggregate, estimator)
-                : demand.below(unary);
-        Deferred input = defer(unary.input(), below).readyFor(Rels.terms(unary));
-        yield through(Rels.mapTerms(unary, input::inline), input, demand);
-      }
+      case Rel.Unary unary -> throughUnary(unary, demand, Logic.TRUE);
     };
   }
 
+  /**
+   * @param above the condition of a filter just above the node
+   */
+  private Deferred throughUnary(Rel.Unary node, Demand demand, Term above) {
+    Demand below = demand.on(node, node.input(), estimator);
+    Deferred input =
+        (node instanceof Rel.Filter(Rel.Window window, Term condition)
+                ? throughUnary(window, below, condition)
+                : defer(node.input(), below))
+            .readyFor(Rels.terms(node));
+    return through(Rels.mapTerms(node, input::inline), input, demand, above);
+  }
+
   private Deferred throughJoin(Rel.Join join, Demand demand) {
-    Deferred left = defer(join.left(), demand.shared());
-    Deferred right = defer(join.right(), demand.shared());
+    Deferred left = defer(join.left(), demand.on(join, join.left(), estimator));
+    Deferred right = defer(join.right(), demand.on(join, join.right(), estimator));
     return new DeferThroughJoin(join, left, right, demand, estimator).apply();
   }
 
-  private Deferred through(Rel node, Deferred input, Demand demand) {
+  private Deferred through(Rel node, Deferred input, Demand demand, Term above) {
     boolean asks = Rels.terms(node).stream().anyMatch(Terms::hasCalls);
     return switch (node) {
       case Rel.Compute compute -> input.with(compute.assignments());
@@ -87,7 +104,7 @@ public final class DeferCalls {
       case Rel.Aggregate aggregate ->
           Deferred.of(new FirstOfEachGroup(input, demand, estimator).aggregate(aggregate));
       case Rel.Window window ->
-          new FirstOfEachGroup(input, demand, estimator).forWindow(window).under(window);
+          new FirstOfEachGroup(input, demand, estimator).forWindow(window, above).under(window);
       case Rel.Sort _ -> (asks ? input.filtered() : input).under(node);
       case Rel.Generate _, Rel.Expand _ ->
           (asks ? input.filtered() : input).readyToRepeat().under(node);

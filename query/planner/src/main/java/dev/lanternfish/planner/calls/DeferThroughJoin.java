@@ -22,7 +22,15 @@ import java.util.Optional;
 
 /**
  * Defers the calls of a join's sides and of its condition, so that only rows with a partner are
- * asked about.
+ * asked about. A side that is padded with NULLs gets a marker, so that its values stay NULL there.
+ *
+ * <pre>
+ * Join left                  Compute s := CASE WHEN present THEN ai(body) END
+ *   teams                      Join left
+ *   Compute s := ai(body)        teams
+ *     notes                      Compute present := true
+ *                                  notes
+ * </pre>
  */
 final class DeferThroughJoin {
   /**
@@ -149,7 +157,7 @@ final class DeferThroughJoin {
     // A sort between the LIMIT and the join gets every pair.
     boolean limitStopsCalls =
         demand.limited()
-            && (demand.sortedBy().isEmpty()
+            && (demand.order().isEmpty()
                 ? Math.min(rows(left), rows(right)) <= FEW_ROWS
                     && (fewPairs || asksAbout(rows(left) < rows(right) ? right : left))
                 : fewPairs)
@@ -163,9 +171,10 @@ final class DeferThroughJoin {
 
   /** Whether only one side has answers to be joined on, and a LIMIT will stop their calls. */
   private boolean limitCanPace(Deferred asked, Deferred held) {
-    return demand.canPace(asked.rel())
-        && !asksAbout(held)
-        && estimator.of(held.rel()).isWorthHolding(Rels.variables(held.rel()), rows(asked));
+    return !asksAbout(held)
+        && demand
+            .on(Rels.rejoin(join, asked.rel(), held.rel(), List.of()), asked.rel(), estimator)
+            .isPaced();
   }
 
   private boolean asksAbout(Deferred side) {

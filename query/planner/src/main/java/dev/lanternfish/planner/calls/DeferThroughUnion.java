@@ -25,7 +25,14 @@ import java.util.stream.Stream;
 
 /**
  * Defers the calls of the branches of a UNION ALL. Each row gets its branch's number and the
- * columns that the branch's calls need, and above the union a CASE on that number picks the calls.
+ * columns that the branch's calls need.
+ *
+ * <pre>
+ * Union (s)                  Compute s := CASE WHEN branch = 0 THEN ai(body) ELSE name END
+ *   Compute s := ai(body)      Union (branch, name, body)
+ *   Compute s := name            0, NULL, body
+ *                                1, name, NULL
+ * </pre>
  */
 final class DeferThroughUnion {
   private final List<List<Term>> outputs = new ArrayList<>();

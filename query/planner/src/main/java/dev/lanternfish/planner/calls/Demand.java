@@ -1,83 +1,243 @@
 package dev.lanternfish.planner.calls;
 
+import com.google.common.collect.Streams;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * How many of a relation's rows the nodes above it need.
+ * What a LIMIT wants of a relation: its first {@code rows} rows in some order. Every rule that
+ * stops calls early, and EXPLAIN, learn from {@link #on} how far down a plan that reaches.
  *
- * @param limited whether a LIMIT, or a client that stops reading, takes only some
- * @param sortedBy the variables of a sort that comes before that, if there is one
- * @param pacedRows the rows that a LIMIT reads, if the nodes in between will let {@link PaceCalls}
- *     through. Otherwise {@link Limit#ALL}.
- * @param condition that of a filter just above
+ * <pre>
+ * Limit 10
+ *   Sort by id, topic      10 rows
+ *     Join on answer       10 rows by id, topic
+ *       Calls              10 rows by id. The sort is left to order the ties
+ *         Aggregate by id  10 rows by id
+ *           Scan           10 groups by id
+ * </pre>
+ *
+ * @param rows {@link Limit#ALL} if no LIMIT is above, or if something in between needs every row
+ * @param exact whether each row reaches the LIMIT, so that none need be asked about in advance
+ * @param limited whether some rows will go unread, even if the LIMIT cannot pace them
+ * @param reason what needs the order or, if {@code rows} is all, every row. Empty if nothing does.
  */
-record Demand(boolean limited, Set<Variable> sortedBy, long pacedRows, Term condition) {
-  static final Demand ALL = new Demand(false, Set.of(), Limit.ALL, Logic.TRUE);
-  static final Demand READ_IN_PART = new Demand(true, Set.of(), Limit.ALL, Logic.TRUE);
+public record Demand(
+    long rows, List<Ordering> order, boolean exact, boolean limited, String reason) {
+  public static final Demand ALL = new Demand(Limit.ALL, List.of(), false, false, "");
 
-  private static final double MIN_ROWS_FOR_EACH_TAKEN = 20;
+  /** That of a client which may stop reading. */
+  static final Demand READ_IN_PART = new Demand(Limit.ALL, List.of(), false, true, "");
 
-  Demand below(Rel.Unary node) {
+  private static final String GROUPS = "GROUP BY, DISTINCT or an aggregate";
+
+  /** Sorting this many rows takes about as long as one call's share of a large quota. */
+  private static final double ROWS_FOR_A_CALL = 100;
+
+  /** This many are sorted in no time. */
+  private static final double FEW_ROWS = 100_000;
+
+  /**
+   * How a node streams.
+   *
+   * @param input what it then wants of its input
+   * @param keptKeys how many keys of the wanted order its rows have, if its input has all of its
+   *     own
+   */
+  record Step(Demand input, int keptKeys) {}
+
+  public static Demand first(long rows) {
+    return new Demand(rows, List.of(), true, true, "");
+  }
+
+  public boolean isPaced() {
+    return rows != Limit.ALL;
+  }
+
+  /**
+   * Whether so many calls are worth listing and sorting so many rows, so that a LIMIT can stop
+   * them.
+   */
+  static boolean isWorthSorting(double rows, double calls) {
+    return rows <= Math.max(FEW_ROWS, calls * ROWS_FOR_A_CALL);
+  }
+
+  /** The demand on one of a node's inputs. */
+  public Demand on(Rel node, Rel input, Estimator estimator) {
+    return through(node, input, estimator).input;
+  }
+
+  Step through(Rel node, Rel input, Estimator estimator) {
+    // A LIMIT that runs again for each outer row or round has no one stream to pace.
+    if (node instanceof Rel.Limit limit && limit.count() != Limit.ALL) {
+      return Rels.free(limit).isEmpty()
+          ? new Step(first(limit.rowsRead()), 0)
+          : new Step(READ_IN_PART, 0);
+    }
+    if (!isPaced()) {
+      List<Ordering> keys = node instanceof Rel.Sort sort ? sort.orderBy() : order;
+      return new Step(
+          new Demand(rows, keys, false, limited && !(node instanceof Rel.Aggregate), reason), 0);
+    }
     return switch (node) {
-      case Rel.Limit limit when limit.count() != Limit.ALL ->
-          new Demand(true, Set.of(), limit.rowsRead(), Logic.TRUE);
-      case Rel.Aggregate _ -> ALL;
-      case Rel.Sort sort ->
-          new Demand(limited, Terms.variables(Rels.terms(sort)), pacedRows, Logic.TRUE);
-      case Rel.Window window ->
-          new Demand(limited, Set.copyOf(Rels.defined(window)), Limit.ALL, Logic.TRUE);
-      case Rel.Compute compute ->
-          new Demand(limited, sortedBefore(compute.assignments()), pacedRows, Logic.TRUE);
-      case Rel.Filter filter -> new Demand(limited, sortedBy, pacedRows, filter.condition());
-      default -> new Demand(limited, sortedBy, pacedRows, Logic.TRUE);
+      case Rel.Filter _ -> inexact().keeping(order);
+      case Rel.Compute compute -> keeping(substitute(order, compute.assignments()));
+      case Rel.Calls _, Rel.Generate _, Rel.Numbered _ -> keeping(knownIn(input, order));
+      case Rel.Barrier _ ->
+          keeping(order.stream().takeWhile(key -> Terms.cannotFail(key.value())).toList());
+      case Rel.Sort sort -> sortedBy(sort.orderBy(), sharedKeys(sort.orderBy()), "ORDER BY");
+      case Rel.Join join -> throughJoin(join, input, estimator);
+      case Rel.Aggregate aggregate -> throughGroups(aggregate, estimator);
+      case Rel.Window window -> throughWindow(window, estimator);
+      case Rel.FirstPassing first -> throughFirstPassing(first, estimator);
+      case Rel.Expand _ -> blocked("GROUPING SETS needs the answers");
+      case Rel.Limit _ -> blocked("an OFFSET lies between");
+      case Rel.SetOperation _ -> blocked("the branches of a union run side by side");
+      case Rel.Recursive _ -> blocked("a recursion runs each round whole");
+      case Rel.Scan _, Rel.Rows _, Rel.Shared _, Rel.LastRound _ ->
+          throw new IllegalArgumentException("a leaf has no input");
     };
   }
 
-  /** For the input of an aggregate, which a LIMIT can pace if it has many groups. */
-  Demand belowGroups(Rel.Aggregate aggregate, Estimator estimator) {
-    return pacedRows != Limit.ALL
-            && sortedBy.stream().limit(1).allMatch(Terms.definitions(aggregate.keys())::containsKey)
-            && PaceCalls.hasManyGroups(
-                estimator.of(aggregate.input()), aggregate.keyValues(), pacedRows)
-        ? new Demand(false, sortedBefore(aggregate.keys()), pacedRows, Logic.TRUE)
-        : ALL;
+  /** Whether the LIMIT can pace a node that takes these rows in order, and streams. */
+  boolean canPace(Rel input) {
+    return isPaced() && keeping(knownIn(input, order)).input.isPaced();
   }
 
-  private Set<Variable> sortedBefore(List<Assignment> assignments) {
+  Demand unpaced() {
+    return blocked("").input;
+  }
+
+  private Step throughJoin(Rel.Join join, Rel side, Estimator estimator) {
+    Rel other = side == join.left() ? join.right() : join.left();
+    if (join.kind() == JoinKind.FULL
+        || (side != join.left() && (join.kind() != JoinKind.INNER || Rels.isLateral(join)))) {
+      return blocked("a join needs all of this side before its first row");
+    }
+    if (!estimator.of(other).isWorthHolding(Rels.variables(other), estimator.of(side).rows())) {
+      return blocked("a join's other side is too large to hold in one place");
+    }
+    List<Ordering> keys = knownIn(side, order);
+    return keys.isEmpty() && !order.isEmpty()
+        ? blocked(reason + " starts with the other side of a join")
+        : (join.kind().keepsEveryLeftRow() ? this : inexact()).keeping(keys);
+  }
+
+  /** The rows are sorted into their groups. A gate has to do that anyway. */
+  private Step throughGroups(Rel.Aggregate aggregate, Estimator estimator) {
+    Rel rows =
+        GatedCalls.of(aggregate).map(gated -> gated.calls().input()).orElse(aggregate.input());
+    boolean gated = rows != aggregate.input() || rows instanceof Rel.FirstPassing;
+    if (!gated && !leavesOutGroups(estimator.of(rows), aggregate.keyValues())) {
+      return new Step(
+          new Demand(Limit.ALL, List.of(), false, false, GROUPS + " needs the answers"), 0);
+    }
+    // A key that tells 5.0 from 5.00 would tear their group.
+    List<Ordering> sameInGroup =
+        order.stream()
+            .takeWhile(
+                key ->
+                    key.value() instanceof Variable
+                        || Terms.variables(key.value()).stream()
+                            .noneMatch(used -> Equality.hasSpellings(used.type())))
+            .toList();
+    List<Ordering> ofGroups = knownIn(rows, substitute(sameInGroup, aggregate.keys()));
+    return inexact()
+        .sortedBy(withKeys(ofGroups, aggregate.keyValues(), List.of()), ofGroups.size(), GROUPS);
+  }
+
+  private Step throughWindow(Rel.Window window, Estimator estimator) {
+    WindowOrder rows = WindowOrder.of(window, order);
+    boolean streams =
+        window.calls().stream().allMatch(call -> WindowOrder.needsOnlyNearRows(window, call))
+            || leavesOutGroups(estimator.of(window.input()), window.partitionBy());
+    return streams
+        ? sortedBy(rows.keys(), rows.keptKeys(), "a window function")
+        : blocked("a window function needs the answers");
+  }
+
+  private Step throughFirstPassing(Rel.FirstPassing first, Estimator estimator) {
+    List<Term> keys = first.partitionBy();
+    if (keys.isEmpty() || estimator.of(first.input()).distinct(keys) * first.count() <= rows) {
+      return blocked("each group's first rows are wanted");
+    }
+    List<Ordering> ofGroups = order.stream().takeWhile(key -> keys.contains(key.value())).toList();
+    return inexact().sortedBy(withKeys(ofGroups, keys, first.orderBy()), ofGroups.size(), GROUPS);
+  }
+
+  /** Whether the LIMIT is known to read fewer rows than there are groups. */
+  boolean leavesOutGroups(Estimate input, List<Term> keys) {
+    return input.knownDistinct(keys) > rows;
+  }
+
+  /** For a node that keeps the order of its input, which can be sorted by these first keys. */
+  private Step keeping(List<Ordering> keys) {
+    return sortedBy(keys, keys.size(), reason);
+  }
+
+  /** Rows that tie on the kept keys are sorted later, so one key is enough. */
+  private Step sortedBy(List<Ordering> keys, int keptKeys, String clause) {
+    return keptKeys == 0 && !order.isEmpty()
+        ? blocked(reason + " needs the answers")
+        : new Step(new Demand(rows, keys, exact, true, keptKeys == 0 ? clause : reason), keptKeys);
+  }
+
+  private Step blocked(String why) {
+    return new Step(new Demand(Limit.ALL, order, false, true, why), 0);
+  }
+
+  private Demand inexact() {
+    return new Demand(rows, order, false, limited, reason);
+  }
+
+  private int sharedKeys(List<Ordering> other) {
+    return (int)
+        IntStream.range(0, Math.min(order.size(), other.size()))
+            .takeWhile(i -> order.get(i).equals(other.get(i)))
+            .count();
+  }
+
+  private static List<Ordering> withKeys(
+      List<Ordering> first, List<Term> keys, List<Ordering> last) {
+    List<Term> placed = first.stream().map(Ordering::value).toList();
+    Stream<Ordering> rest =
+        keys.stream().filter(key -> !placed.contains(key)).map(Ordering::ascending);
+    return Streams.concat(first.stream(), rest, last.stream()).toList();
+  }
+
+  private static List<Ordering> substitute(List<Ordering> order, List<Assignment> assignments) {
     Map<Variable, Term> definitions = Terms.definitions(assignments);
-    return Terms.variables(
-        sortedBy.stream().map(key -> definitions.getOrDefault(key, key)).toList());
+    definitions.values().removeIf(value -> !Terms.canInline(value));
+    return order.stream()
+        .map(key -> key.withValue(Terms.substitute(key.value(), definitions)))
+        .toList();
   }
 
-  /** For an input of a join or a union. */
-  Demand shared() {
-    return new Demand(limited, sortedBy, Limit.ALL, Logic.TRUE);
-  }
-
-  boolean canPace(Rel rel) {
-    return pacedRows != Limit.ALL && Rels.variables(rel).containsAll(sortedBy);
-  }
-
-  /** The same, if rows that tie on the first key turn out to be few. */
-  boolean mayPace(Rel rel) {
-    return pacedRows != Limit.ALL
-        && sortedBy.stream().limit(1).allMatch(Rels.variables(rel)::contains);
-  }
-
-  /** Whether pacing these rows saves enough to make up for asking more about each of them. */
-  boolean takesFewOf(Rel rel, Estimator estimator) {
-    return estimator.of(rel).knownDistinct(List.copyOf(Rels.variables(rel)))
-        >= pacedRows * MIN_ROWS_FOR_EACH_TAKEN;
+  /** The first keys of an order that a relation can be sorted by. */
+  private static List<Ordering> knownIn(Rel rel, List<Ordering> order) {
+    Set<Variable> variables = Rels.variables(rel);
+    return order.stream()
+        .takeWhile(
+            key ->
+                variables.containsAll(Terms.variables(key.value()))
+                    && !Terms.isVolatile(key.value())
+                    && !Terms.needsItsGuard(key.value()))
+        .toList();
   }
 }

@@ -19,6 +19,11 @@ import java.util.List;
 /**
  * Tests the model predicates below a node that needs only some of each group's rows, in such a way
  * that the calls can stop once those are found.
+ *
+ * <pre>
+ * Aggregate max(at) by customer    Aggregate max(at) by customer
+ *   Filter ai(body)                  FirstPassing 1 with ai(body), by customer, order by at DESC
+ * </pre>
  */
 record FirstOfEachGroup(Deferred input, Demand demand, Estimator estimator) {
   /** DISTINCT needs any one row of a group, and a lone min or max the first in that order. */
@@ -42,8 +47,8 @@ record FirstOfEachGroup(Deferred input, Demand demand, Estimator estimator) {
   }
 
   /** The input of a window, of which a filter above may keep only the first numbers or ranks. */
-  Deferred forWindow(Rel.Window window) {
-    long count = RowNumbers.highestKept(window, demand.condition());
+  Deferred forWindow(Rel.Window window, Term above) {
+    long count = RowNumbers.highestKept(window, above);
     return count != Limit.ALL && canStop(window, window.partitionBy())
         ? new Deferred(
             first(window.partitionBy(), window.orderBy(), count, !RowNumbers.areAllOf(window)),

@@ -9,7 +9,6 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +23,10 @@ import java.util.Map;
  * @param renamed each variable of the original, and its copy
  */
 record KeyedRows(Rel rel, List<Assignment> keys, Map<Variable, Variable> renamed) {
-  /** The rows are numbered among those with the same {@code linking} values. */
+  /**
+   * The {@code linking} variables are the first keys, so rows that share partners are asked about
+   * together.
+   */
   static KeyedRows of(Rel original, List<Variable> linking) {
     Map<Variable, Variable> renamed = new HashMap<>();
     Rel rows = Rels.copy(original, renamed);
@@ -32,15 +34,9 @@ record KeyedRows(Rel rel, List<Assignment> keys, Map<Variable, Variable> renamed
     Sets.union(new LinkedHashSet<>(linking), Rels.variables(original))
         .forEach(
             variable -> keys.add(new Assignment(variable, requireNonNull(renamed.get(variable)))));
-    Variable copy = new Variable("copy", SqlType.BIGINT);
-    Rel numbered =
-        RowNumbers.add(
-            rows,
-            keys.stream().limit(linking.size()).map(Assignment::value).toList(),
-            List.of(),
-            copy);
-    keys.add(new Assignment(copy.fresh(), copy));
-    return new KeyedRows(numbered, keys, renamed);
+    Variable id = new Variable("row", SqlType.BYTEA);
+    keys.add(new Assignment(id.fresh(), id));
+    return new KeyedRows(new Rel.Numbered(rows, id), keys, renamed);
   }
 
   /** A term about the original's rows, put to the copy's. */

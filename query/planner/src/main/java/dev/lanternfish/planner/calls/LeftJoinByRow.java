@@ -21,6 +21,15 @@ import java.util.stream.Stream;
 /**
  * Writes a LEFT JOIN with a model in its condition so that a LIMIT can pace it. It joins on the
  * other conditions, asks about the pairs, and keeps a left row's pairs that pass, or else pads one.
+ *
+ * <pre>
+ * Join left on ticket = id AND ai(body)    Filter passes OR (NOT any_passes AND pair = 1)
+ *   tickets                                  Window pair, any_passes by ticket row
+ *   notes                                      Compute passes := ai(body)
+ *                                                Join left on ticket = id
+ *                                                  Number the rows of tickets
+ *                                                  notes
+ * </pre>
  */
 final class LeftJoinByRow {
   private LeftJoinByRow() {}
@@ -31,8 +40,7 @@ final class LeftJoinByRow {
     Map<Variable, Variable> renamed = new HashMap<>();
     Assignment present = Assignment.of("present", Logic.TRUE);
     Rel right = new Rel.Compute(Rels.copy(join.right(), renamed), List.of(present));
-    Variable copy = new Variable("copy", SqlType.BIGINT);
-    Rel rows = RowNumbers.add(join.left(), List.copyOf(linking), List.of(), copy);
+    Rel rows = new Rel.Numbered(join.left(), new Variable("row", SqlType.BYTEA));
     Rel pairs =
         new Rel.Join(
             JoinKind.LEFT, rows, right, Terms.substitute(Logic.and(conditions.cheap()), renamed));

@@ -16,6 +16,11 @@ import java.util.Map;
 /**
  * Takes the model calls out of each node's terms and puts them in a {@link Rel.Calls} node below
  * it.
+ *
+ * <pre>
+ * Compute CASE WHEN open THEN ai(body) END    Compute CASE WHEN open THEN answer#0 END
+ *                                               Calls #0 ai(body) when open
+ * </pre>
  */
 public final class LiftCalls {
   private final Map<Term, CallSite> sites = new HashMap<>();

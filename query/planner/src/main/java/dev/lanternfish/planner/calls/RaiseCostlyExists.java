@@ -12,6 +12,14 @@ import java.util.Optional;
  * Moves a semi-join or anti-join that calls a model above the joins that call none, as if its
  * EXISTS had been written in the outermost WHERE. Then only the rows that those keep are asked
  * about.
+ *
+ * <pre>
+ * Join                       Join semi on ai(body)
+ *   Join semi on ai(body)      Join
+ *     tickets                    tickets
+ *     notes                      teams
+ *   teams                      notes
+ * </pre>
  */
 public final class RaiseCostlyExists {
   private RaiseCostlyExists() {}

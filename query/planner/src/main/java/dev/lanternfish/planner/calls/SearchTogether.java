@@ -20,8 +20,17 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Puts several EXISTS or NOT EXISTS with model predicates behind one gate, since a LIMIT can pace
- * only one. Each row has a group of pairs for each search, and is kept if all come out as wanted.
+ * Puts several EXISTS or NOT EXISTS with model predicates behind one gate, if their tables are too
+ * large to hold where a LIMIT could pace one gate from the next. Each row has a group of pairs for
+ * each search, and is kept if all come out as wanted.
+ *
+ * <pre>
+ * Join anti on ai(b)      Filter kept
+ *   Join semi on ai(a)      Aggregate kept := bool_and(found = wanted) by row
+ *     rows                    Aggregate found := bool_or(ai(a) or ai(b)) by row, search
+ *     first                     rows x (search, wanted), joined to first or to second
+ *   second
+ * </pre>
  *
  * @param defer defers the calls of a join's side
  */
@@ -34,17 +43,28 @@ record SearchTogether(Function<Rel, Deferred> defer, Estimator estimator) {
       stacked.addFirst(join);
       base = join.left();
     }
-    if (stacked.size() < 2 || !demand.canPace(base)) {
+    boolean chained =
+        stacked.stream()
+            .skip(1)
+            .allMatch(join -> demand.on(join, join.left(), estimator).isPaced());
+    if (chained || !demand.canPace(base)) {
       return Optional.empty();
     }
     Deferred rows = defer.apply(base).readyToRepeat();
     List<Rel.Join> searches = stacked.stream().map(join -> search(join, rows)).toList();
     // A row that fails one search still pays for the others.
     return demand.canPace(rows.rel())
-            && demand.takesFewOf(rows.rel(), estimator)
+            && savesCalls(demand, rows.rel(), searches.size())
             && searches.stream().allMatch(this::canList)
         ? Optional.of(together(rows, searches))
         : Optional.empty();
+  }
+
+  /**
+   * Each search is taken to keep half the rows. Otherwise the first would be made for every row.
+   */
+  private boolean savesCalls(Demand demand, Rel rows, int searches) {
+    return Math.scalb((double) demand.rows(), searches) * searches < estimator.of(rows).rows();
   }
 
   private static boolean isCostlySearch(Rel.Join join) {

@@ -24,8 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where answers are aggregated, and a HAVING, LIMIT or join that needs no model then drops groups,
- * asks only about the groups that stay. A first run without the calls finds their keys, for a
- * semi-join below the aggregate. Partitions of a window are groups too.
+ * asks only about the groups that stay. A first run without the calls finds their keys. Partitions
+ * of a window are groups too.
+ *
+ * <pre>
+ * Filter n &gt; 5                            Aggregate n, max(ai(body)) by team
+ *   Aggregate n, max(ai(body)) by team      Join semi on team
+ *     tickets                                 tickets
+ *                                             Filter n &gt; 5
+ *                                               Aggregate n by team
+ * </pre>
  */
 public final class SkipDroppedGroups {
 
@@ -172,7 +180,7 @@ public final class SkipDroppedGroups {
     if (!(grouping instanceof Rel.Window window)
         || step < 0
         || !(path.get(step) instanceof Rel.Limit limit)
-        || !PaceCalls.hasManyGroups(estimator.of(window), keys, limit.rowsRead())
+        || !Demand.first(limit.rowsRead()).leavesOutGroups(estimator.of(window), keys)
         || Rels.order(rows).isEmpty()
         || WindowOrder.of(window, Rels.order(rows)).keptKeys() > 0) {
       return null;

@@ -19,9 +19,20 @@ import java.util.Set;
 /**
  * Where answers are aggregated and the groups are then joined by their keys, asks only about the
  * groups that have a partner. Those calls cannot wait for the join, so the other side is read a
- * second time, for a semi-join below the aggregate. Partitions of a window are groups too, and so
- * is each row that takes a sample above temperature 0. Where the keys say nothing about the groups,
- * the calls still wait for any partner to exist.
+ * second time.
+ *
+ * <pre>
+ * Join on team                         Join on team
+ *   Aggregate max(ai(body)) by team      Aggregate max(ai(body)) by team
+ *     tickets                              Join semi on team
+ *   teams                                    tickets
+ *                                            teams
+ *                                        teams
+ * </pre>
+ *
+ * <p>Partitions of a window are groups too, and so is each row that takes a sample above
+ * temperature 0. Where the keys say nothing about the groups, the calls still wait for any partner
+ * to exist.
  */
 public final class SkipUnjoinedGroups {
   /** The other side, with only the columns of its keys. */

@@ -15,10 +15,16 @@ import java.util.Map;
 
 /**
  * Writes {@code LEFT JOIN r ... WHERE r.x IS NULL} with an anti-join, if a model decides what
- * matches. Then a row's first match settles it, and a LIMIT can stop the calls.
+ * matches. Then a row's first match settles it, and a LIMIT can stop the calls. The left join
+ * remains for the rows of r whose x is NULL, of which there are seldom any.
  *
- * <p>The left join remains for the rows of r whose x is NULL, of which there are seldom any. A row
- * that it pads is kept unless it matches one of the other rows.
+ * <pre>
+ * Filter x IS NULL           Join anti on padded AND ai(body)
+ *   Join left on ai(body)      Join left on ai(body)
+ *     tickets                    tickets
+ *     r                          r where x IS NULL
+ *                              r where x IS NOT NULL
+ * </pre>
  */
 public final class UnmatchedToAnti {
   private UnmatchedToAnti() {}

@@ -55,6 +55,18 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
           distinct, Basis.GUESS, tableRows, 0, bytes, Double.NaN, Double.NaN, Map.of());
     }
 
+    static Values ids(double rows) {
+      return new Values(
+          Math.max(rows, 1),
+          Basis.COUNT,
+          Math.max(rows, 1),
+          0,
+          2 * FIXED_WIDTH_BYTES,
+          Double.NaN,
+          Double.NaN,
+          Map.of());
+    }
+
     static Values unknown(SqlType type, double rows) {
       boolean wide =
           type.layout() == Layout.ARRAY

@@ -121,7 +121,9 @@ public final class Estimator {
             Math.min(passing.rows(), passing.distinct(first.partitionBy()) * first.count()));
       }
       case Rel.Sort sort -> of(sort.input());
-      case Rel.Numbered numbered -> of(numbered.input());
+      case Rel.Numbered numbered ->
+          of(numbered.input())
+              .with(Map.of(numbered.id(), Estimate.Values.ids(of(numbered.input()).rows())));
       case Rel.Barrier barrier -> ofView(barrier.input());
       case Rel.Shared shared ->
           renamed(of(shared.query().rel()), shared.columns(), shared.variables());

@@ -1,85 +1,64 @@
 package dev.lanternfish.planner.explain;
 
-import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.cost.Estimator;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
-/** Finds the call sites that no LIMIT can stop, since a clause needs all their answers. */
+/**
+ * Finds the call sites that a LIMIT does not stop, or would not if there were one, and says why.
+ */
 public final class UnstoppedSites {
   private final Map<Integer, String> notes = new HashMap<>();
+  private final Estimator estimator;
 
-  private UnstoppedSites() {}
+  private UnstoppedSites(Estimator estimator) {
+    this.estimator = estimator;
+  }
 
   /** What EXPLAIN says about each, by the site's id. */
-  public static Map<Integer, String> notes(Rel rel) {
-    UnstoppedSites sites = new UnstoppedSites();
-    SharedQueries.relations(rel).forEach(each -> sites.visit(each, Map.of(), null));
+  public static Map<Integer, String> notes(Rel rel, Estimator estimator) {
+    UnstoppedSites sites = new UnstoppedSites(estimator);
+    sites.visit(rel, Demand.first(1), "");
+    for (SharedQuery shared : SharedQueries.of(rel)) {
+      sites.visit(shared.rel(), Demand.ALL, "its rows are computed once for several readers");
+    }
     return sites.notes;
   }
 
   /**
-   * Walks down from the root.
-   *
-   * @param neededAbove the variables that a clause above needs for every row
-   * @param rowsNeededBy the nearest clause above that needs every row, unless a LIMIT is nearer
+   * @param otherwise the reason to give if the demand has none
    */
-  private void visit(Rel rel, Map<Variable, String> neededAbove, @Nullable String rowsNeededBy) {
-    Map<Variable, String> neededBy = new HashMap<>(neededAbove);
-    String clause = clause(rel);
-    if (clause != null) {
-      Terms.variables(Rels.terms(rel)).forEach(variable -> neededBy.put(variable, clause));
-    }
-    if (rel instanceof Rel.Compute compute) {
-      for (Assignment assignment : compute.assignments()) {
-        String reason = neededAbove.get(assignment.variable());
-        if (reason != null) {
-          Terms.variables(assignment.value()).forEach(variable -> neededBy.put(variable, reason));
-        }
-      }
-    }
+  private void visit(Rel rel, Demand demand, String otherwise) {
     GatedCalls gated = GatedCalls.of(rel).orElse(null);
+    Demand onCalls = gated == null ? demand : demand.on(rel, gated.calls(), estimator);
     Rel node = gated == null ? rel : gated.calls();
     if (node instanceof Rel.Calls calls && !Rels.isLimited(calls)) {
-      for (Rel.CallStep step : calls.steps()) {
-        for (Rel.CallValue call : step.calls()) {
-          boolean decidesRows = gated != null || (step.keep() != null && rowsNeededBy != null);
-          note(
-              call,
-              gated == null ? "row" : "group",
-              decidesRows ? rowsNeededBy : neededBy.get(call.answer()));
-        }
+      Demand reached = gated == null ? demand.on(calls, calls.input(), estimator) : onCalls;
+      String reason =
+          reached.isPaced() || reached.reason().isEmpty() ? otherwise : reached.reason();
+      if (!reason.isEmpty()) {
+        String note =
+            "every qualifying %s is asked, whatever the LIMIT: %s"
+                .formatted(gated == null ? "row" : "group", reason);
+        calls
+            .steps()
+            .forEach(
+                step -> step.calls().forEach(call -> notes.putIfAbsent(call.site().id(), note)));
       }
     }
-    String below =
-        rel instanceof Rel.Limit || rel instanceof Rel.Sort
-            ? null
-            : clause != null ? clause : rowsNeededBy;
-    Rels.inputs(node).forEach(input -> visit(input, neededBy, below));
-  }
-
-  private static @Nullable String clause(Rel rel) {
-    return switch (rel) {
-      case Rel.Sort _ -> "ORDER BY";
-      case Rel.Aggregate _ -> "GROUP BY, DISTINCT or an aggregate";
-      case Rel.Window _ -> "a window function";
-      case Rel.Join _ -> "a join";
-      default -> null;
-    };
-  }
-
-  private void note(Rel.CallValue call, String unit, @Nullable String clause) {
-    if (clause != null) {
-      notes.putIfAbsent(
-          call.site().id(),
-          "every qualifying %s is asked, whatever the LIMIT: %s needs the answers"
-              .formatted(unit, clause));
+    for (Rel input : Rels.inputs(node)) {
+      visit(
+          input,
+          onCalls.on(node, input, estimator),
+          node instanceof Rel.Limit
+              ? "a join needs all of this side before its first row"
+              : otherwise);
     }
   }
 }

@@ -64,13 +64,13 @@ record CallPlanner(FlowBuilder flows) {
   Flow firstMatch(GatedCalls any, List<Ordering> order, Flow input) {
     Rel.Aggregate aggregate = (Rel.Aggregate) any.node();
     Pace pace = any.calls().pace();
+    boolean keepsOrder = !order.isEmpty() || input.node().isPaced();
     Operands gated = gate(any, order, input);
     Flow tested = test(any, gated.flow(), Set.of());
     return flows
-        .then(
-            tested, new FirstMatch(tested.node(), !order.isEmpty(), pace), Rels.defined(aggregate))
+        .then(tested, new FirstMatch(tested.node(), keepsOrder, pace), Rels.defined(aggregate))
         .withAliases(gated.aliases(aggregate.keys()))
-        .withOrder(!order.isEmpty());
+        .withOrder(keepsOrder);
   }
 
   Flow firstPassing(GatedCalls first, List<Ordering> order, Flow input, Set<Variable> needed) {
@@ -96,7 +96,11 @@ record CallPlanner(FlowBuilder flows) {
     List<SortKey> sortKeys = distinctColumns(operands.sortKeys(order));
     Flow rows =
         oneTask ? operands.flow() : flows.groupBy(operands.flow(), operands.variables(keys));
-    Flow sorted = flows.then(rows, new Sort(rows.node(), sortKeys), rows.columns());
+    // Paced rows come in their groups already.
+    Flow sorted =
+        rows.node().isPaced()
+            ? rows
+            : flows.then(rows, new Sort(rows.node(), sortKeys), rows.columns());
     Flow grouped = (oneTask ? flows.merge(sorted, sortKeys) : sorted).withOrder(false);
     return new Operands(
         flows.extend(

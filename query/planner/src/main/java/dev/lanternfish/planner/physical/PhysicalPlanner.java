@@ -21,6 +21,7 @@ import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -263,16 +264,21 @@ public final class PhysicalPlanner {
     Set<Variable> below = Terms.variables(Rels.terms(gated.node()));
     below.addAll(Terms.variables(Rels.terms(gated.calls())));
     Rel rows = gated.calls().input();
-    if (gated.node() instanceof Rel.FirstPassing) {
+    boolean keepsRows = gated.node() instanceof Rel.FirstPassing;
+    if (keepsRows) {
       below.addAll(needed);
-      return gated.calls().isStopped() && rows instanceof Rel.Sort sort
-          ? callPlanner.firstPassing(
-              gated, sort.orderBy(), plan(sort.input(), below, false), needed)
-          : callPlanner.firstPassing(gated, List.of(), plan(rows, below, false), needed);
     }
-    return rows instanceof Rel.Sort sort
-        ? callPlanner.firstMatch(gated, sort.orderBy(), plan(sort.input(), below, false))
-        : callPlanner.firstMatch(gated, List.of(), plan(rows, below, false));
+    List<Ordering> order = List.of();
+    if (rows instanceof Rel.Sort sort
+        && sort.presorted() == 0
+        && (!keepsRows || gated.calls().isStopped())) {
+      order = sort.orderBy();
+      rows = sort.input();
+    }
+    Flow input = plan(rows, below, false);
+    return keepsRows
+        ? callPlanner.firstPassing(gated, order, input, needed)
+        : callPlanner.firstMatch(gated, order, input);
   }
 
   private Flow generate(Rel.Generate generate, Flow input) {

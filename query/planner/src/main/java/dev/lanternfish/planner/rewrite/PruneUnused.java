@@ -3,7 +3,10 @@ package dev.lanternfish.planner.rewrite;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.Collection;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -146,8 +150,29 @@ public final class PruneUnused {
       case MARK -> !needed.contains(join.mark());
       case SINGLE -> Collections.disjoint(needed, Rels.variables(join.right()));
       case LEFT ->
-          Rels.hasAtMostOneRow(join.right())
-              && Collections.disjoint(needed, Rels.variables(join.right()));
+          Collections.disjoint(needed, Rels.variables(join.right()))
+              && (Rels.hasAtMostOneRow(join.right()) || isUniqueIn(join.right(), rightKeys(join)));
+      default -> false;
+    };
+  }
+
+  private static Set<Term> rightKeys(Rel.Join join) {
+    Set<Variable> left = Rels.variables(join.left());
+    Set<Variable> right = Rels.variables(join.right());
+    return Logic.conjuncts(join.condition()).stream()
+        .flatMap(conjunct -> Equality.between(conjunct, left, right).stream())
+        .map(Equality::right)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether no two rows are equal in all these terms. */
+  private static boolean isUniqueIn(Rel rel, Set<Term> keys) {
+    return switch (rel) {
+      case Rel.Aggregate aggregate ->
+          keys.containsAll(Terms.definitions(aggregate.keys()).keySet());
+      case Rel.Filter _, Rel.Compute _, Rel.Barrier _ ->
+          isUniqueIn(((Rel.Unary) rel).input(), keys);
+      case Rel.Join join -> !join.kind().putsOutPairs() && isUniqueIn(join.left(), keys);
       default -> false;
     };
   }

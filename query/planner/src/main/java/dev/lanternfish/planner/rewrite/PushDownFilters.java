@@ -109,8 +109,14 @@ public final class PushDownFilters {
   private static Rel throughLateral(Rel.Join join, List<Term> conjuncts) {
     Set<Variable> added = Sets.difference(Rels.variables(join), Rels.variables(join.left()));
     Rel left = push(join.left(), where(conjuncts, conjunct -> !Terms.uses(conjunct, added)));
+    JoinKind kind = strengthened(join.kind(), false, Implications.rejectNulls(conjuncts, added));
     return Rels.filter(
-        Rels.rejoin(join, left, apply(join.right())),
+        new Rel.Join(
+            Rels.hasExactlyOneRow(join.right()) ? join.kind() : kind,
+            left,
+            apply(join.right()),
+            join.condition(),
+            join.mark()),
         where(conjuncts, conjunct -> Terms.uses(conjunct, added)));
   }
 

@@ -38,10 +38,10 @@ final class Domain {
   /**
    * @param join its left side can be read again
    * @param more variables of the left side that must tell values apart too
-   * @param byRow whether those are a row's id, so that each row has a run of its own
+   * @param byRow whether a row's id is among those, so that each row has a run of its own
    */
   Domain(Rel.Join join, List<Variable> more, boolean byRow) {
-    this.outer = Stream.concat(outer(join).stream(), more.stream()).toList();
+    this.outer = Stream.concat(outer(join).stream(), more.stream()).distinct().toList();
     this.keys = byRow ? more : outer;
     this.byRow = byRow;
     this.source = source(join, more);

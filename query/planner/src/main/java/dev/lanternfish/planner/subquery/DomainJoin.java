@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,6 +76,42 @@ public final class DomainJoin {
           groups.counts());
     }
     return rule.joinBack(join, rule.bind(join.right()));
+  }
+
+  /**
+   * Runs the right side of an inner join on the left rows themselves, so that nothing is joined
+   * back and the rows can stream. Empty if that would read them more than once.
+   */
+  public static Optional<Rel> onLeftRows(Rel.Join join) {
+    Rel base = join.right();
+    while (base instanceof Rel.Unary node && !Rels.free(base).isEmpty()) {
+      if (node instanceof Rel.Aggregate aggregate && aggregate.keys().isEmpty()) {
+        return Optional.empty();
+      }
+      base = node.input();
+    }
+    if (join.kind() != JoinKind.INNER || !Rels.free(base).isEmpty()) {
+      return Optional.empty();
+    }
+    Rel left = new Rel.Numbered(join.left(), new Variable("row", SqlType.BYTEA));
+    List<Variable> columns = List.copyOf(Rels.variables(left));
+    Bound rows =
+        new DomainJoin(new Domain(Rels.rejoin(join, left, join.right()), columns, true))
+            .bind(join.right());
+    Rel named =
+        Rels.compute(
+            unsorted(rows.rel()),
+            Assignment.zip(columns, columns.stream().map(rows.values()::get).toList()));
+    return Optional.of(Rels.filter(named, List.of(join.condition())));
+  }
+
+  /** The subquery's own order means nothing once its rows are joined. */
+  private static Rel unsorted(Rel rel) {
+    return switch (rel) {
+      case Rel.Sort sort -> unsorted(sort.input());
+      case Rel.Compute _, Rel.Filter _ -> Rels.mapInputs(rel, DomainJoin::unsorted);
+      default -> rel;
+    };
   }
 
   private static boolean isSlowToCompare(SqlType type) {

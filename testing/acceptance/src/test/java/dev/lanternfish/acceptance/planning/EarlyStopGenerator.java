@@ -1,9 +1,10 @@
 package dev.lanternfish.acceptance.planning;
 
+import dev.lanternfish.calls.send.Source;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Makes queries of the shapes whose calls stop early. Only their rows can be compared. */
+/** Makes queries of the shapes whose calls stop early. */
 final class EarlyStopGenerator extends QueryGenerator {
   EarlyStopGenerator(long seed) {
     super(seed);

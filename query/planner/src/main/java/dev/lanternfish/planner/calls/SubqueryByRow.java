@@ -13,25 +13,34 @@ import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
+import dev.lanternfish.planner.subquery.DomainJoin;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Where a LIMIT takes a few of many rows that are each joined to one group of aggregated answers,
- * as for a correlated count, joins first and aggregates each row's own partners. Then the LIMIT can
- * pace the calls.
+ * Under a LIMIT, joins each row to its partners first, and then runs the rest of a subquery that
+ * calls a model for each row's own pairs. The rows then stream, so the LIMIT can pace the calls.
+ *
+ * <pre>
+ * Filter n = 1                             Filter n = 1
+ *   Join lateral                             Aggregate n := count(*) by ticket row
+ *     tickets                                  Filter ai(body)
+ *     Aggregate n := count(*)                    Join left on ticket = id
+ *       Filter ticket = id AND ai(body)            Number the rows of tickets
+ *         notes                                    notes
+ * </pre>
  */
-public record AggregateByRow(Estimator estimator) {
+public record SubqueryByRow(Estimator estimator) {
   public Rel apply(Rel rel) {
     return apply(rel, Demand.ALL);
   }
 
   private Rel apply(Rel rel, Demand demand) {
-    Demand below = rel instanceof Rel.Unary unary ? demand.below(unary) : Demand.ALL;
-    Rel node = Rels.mapInputs(rel, input -> apply(input, below));
+    Rel node = Rels.mapInputs(rel, input -> apply(input, demand.on(rel, input, estimator)));
     if (!(node instanceof Rel.Join join)) {
       return node;
     }
@@ -41,7 +50,37 @@ public record AggregateByRow(Estimator estimator) {
                 join.kind() == JoinKind.INNER && !Rels.isLateral(join)
                     ? byRow(Rels.rejoin(join, join.right(), join.left()), demand)
                     : Optional.empty())
+        .or(() -> lateralByRow(join, demand))
         .orElse(join);
+  }
+
+  /** For a subquery with a LIMIT, a window or groups of its own. Any other becomes a plain join. */
+  private Optional<Rel> lateralByRow(Rel.Join join, Demand demand) {
+    boolean pays =
+        Rels.hasCalls(join.right())
+            && Rels.isLateral(join)
+            && demand.canPace(join.left())
+            && Rels.nodes(join.right()).stream()
+                .anyMatch(
+                    node ->
+                        node instanceof Rel.Limit
+                            || node instanceof Rel.Window
+                            || node instanceof Rel.Aggregate)
+            && canMove(join)
+            && isWorthListing(join.left(), join.right());
+    return pays ? DomainJoin.onLeftRows(join) : Optional.empty();
+  }
+
+  private static List<Variable> linking(Rel rows, Rel partners) {
+    return List.copyOf(Sets.intersection(Rels.free(partners), Rels.variables(rows)));
+  }
+
+  /** Rows that share their values list the same partners again. */
+  private boolean isWorthListing(Rel rows, Rel partners) {
+    Estimate size = estimator.of(rows);
+    double calls = estimator.largestScan(partners);
+    double repeats = size.rows() / Math.max(1, size.distinct(List.copyOf(linking(rows, partners))));
+    return Demand.isWorthSorting(Math.max(size.rows(), calls * repeats), calls);
   }
 
   private Optional<Rel> byRow(Rel.Join join, Demand demand) {
@@ -52,19 +91,15 @@ public record AggregateByRow(Estimator estimator) {
       predicates.addAll(Logic.conjuncts(filter.condition()));
       rows = filter.input();
     }
-    JoinedGroups groups = demand.mayPace(rows) ? JoinedGroups.of(join).orElse(null) : null;
-    if (groups == null || !canMove(join, rows, groups) || !demand.takesFewOf(rows, estimator)) {
+    JoinedGroups groups = demand.canPace(rows) ? JoinedGroups.of(join).orElse(null) : null;
+    if (groups == null || !canMove(join) || !Rels.hasCalls(groups.aggregate())) {
       return Optional.empty();
     }
     Rel partners = Rels.filter(groups.aggregate().input(), groups.links());
-    List<Variable> linking =
-        List.copyOf(Sets.intersection(Rels.free(partners), Rels.variables(rows)));
-    Estimate size = estimator.of(rows);
-    if (!AskAboutPairs.repeatFewPartners(size, linking)
-        || !AskAboutPairs.isWorthSorting(size.rows(), estimator.largestScan(partners))) {
+    if (!isWorthListing(rows, partners)) {
       return Optional.empty();
     }
-    KeyedRows keyed = KeyedRows.of(rows, linking);
+    KeyedRows keyed = KeyedRows.of(rows, linking(rows, partners));
     Assignment present = Assignment.of("present", Logic.TRUE);
     Rel pairs =
         new Rel.Join(
@@ -78,18 +113,10 @@ public record AggregateByRow(Estimator estimator) {
     return Optional.of(aggregated(join.kind(), groups, keyed, pairs, present.variable()));
   }
 
-  private static boolean canMove(Rel.Join join, Rel rows, JoinedGroups groups) {
-    return (join.kind() == JoinKind.INNER
-            || join.kind() == JoinKind.LEFT
-            || join.kind() == JoinKind.SINGLE
-            || join.kind() == JoinKind.SEMI
-            || join.kind() == JoinKind.ANTI)
-        && Rels.hasCalls(groups.aggregate())
-        && !Rels.hasCalls(rows)
+  private static boolean canMove(Rel.Join join) {
+    return !Set.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.MARK).contains(join.kind())
         && !Rels.anyTerm(join, Terms::isVolatile)
-        && Rels.free(join).isEmpty()
-        && Rels.nodes(rows).stream()
-            .noneMatch(node -> node instanceof Rel.Join below && Rels.isLateral(below));
+        && Rels.free(join).isEmpty();
   }
 
   /** Groups the pairs by their left rows, and gives what the join would have. */
