@@ -2,15 +2,18 @@ package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Blame {
   private static final long FIRST_REST = MILLISECONDS.toNanos(100);
+
+  /** Some gateways name a whole minute for a slot that is free in a moment. */
+  private static final long LONGEST_BLIND_WAIT = SECONDS.toNanos(5);
+
   private static final int MOST_DOUBLINGS = 2;
   private static final int STRIKES_FOR_A_REFUSAL = 3;
   private static final int STRIKES_FOR_A_FAULT = 6;
@@ -31,6 +38,10 @@ final class Blame {
 
   /** Those that have rested, and wait for a sign that the model works. */
   private final SequencedSet<Call> unproven = new LinkedHashSet<>();
+
+  private record Delayed(List<Call> calls, Evidence.Period since) {}
+
+  private final Set<Delayed> delayed = new LinkedHashSet<>();
 
   private record Verdict(Call call, Result.Failure failure) {}
 
@@ -73,7 +84,23 @@ final class Blame {
 
   /** A failure that says nothing about the inputs. */
   void delay(List<Call> batch, Duration retryAfter) {
-    rest(idle(batch), retryAfter, 0);
+    List<Call> idle = idle(batch);
+    rest(idle, retryAfter, 0);
+    if (retryAfter.toNanos() > LONGEST_BLIND_WAIT && !idle.isEmpty()) {
+      Delayed wait = new Delayed(idle, evidence.periodOf(loop.nanos()));
+      loop.schedule(
+          () -> {
+            delayed.add(wait);
+            reconsider();
+          },
+          LONGEST_BLIND_WAIT);
+      loop.schedule(() -> delayed.remove(wait), retryAfter.toNanos());
+    }
+  }
+
+  /** Whether rows are waiting out a long Retry-After that a later reply would end. */
+  boolean isDelaying() {
+    return !delayed.isEmpty();
   }
 
   /** The retry queues for a permit like any other request, so retries cannot make a storm. */
@@ -91,6 +118,13 @@ final class Blame {
 
   /** The model has taken a request that is later than any before. */
   void reconsider() {
+    for (Iterator<Delayed> waits = delayed.iterator(); waits.hasNext(); ) {
+      Delayed wait = waits.next();
+      if (evidence.hasWorkedSince(wait.since())) {
+        waits.remove();
+        wait.calls().forEach(this::wake);
+      }
+    }
     if (!unproven.isEmpty()) {
       List<Call> waiting = List.copyOf(unproven);
       unproven.clear();

@@ -104,7 +104,11 @@ final class Evidence {
 
   /** Whether the model took a request that was sent after the suspect's last failure. */
   boolean hasWorkedSince(Suspect suspect) {
-    return lastReplyStart > suspect.lastStrikeIn.start;
+    return hasWorkedSince(suspect.lastStrikeIn);
+  }
+
+  boolean hasWorkedSince(Period period) {
+    return lastReplyStart > period.start;
   }
 
   /**

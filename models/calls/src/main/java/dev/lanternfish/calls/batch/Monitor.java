@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.core.model.Gateway;
-import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,9 @@ final class Monitor {
   private static final int REFUSED_PROBES_TO_STAND_DOWN = 10;
   private static final long THROTTLED_IS_TROUBLE = SECONDS.toNanos(5);
 
+  /** Any limit for a minute has been renewed by then, so this one is of another kind. */
+  private static final long THROTTLED_IS_OUTAGE = SECONDS.toNanos(60);
+
   final Breaker breaker = new Breaker();
   private final String statement;
   private final String gateway;
@@ -28,6 +30,7 @@ final class Monitor {
   private Health.Check check = Health.Check.NONE;
   private boolean awaitsValue;
   private OptionalLong throttledSince = OptionalLong.empty();
+  private String throttleDetail = "";
   private @Nullable String tooHeavy;
   private @Nullable String logged;
 
@@ -50,12 +53,18 @@ final class Monitor {
     evidence.gotValue(askedIn);
   }
 
-  void throttled(Batch batch, Duration retryAfter, long now) {
+  void throttled(Batch batch, String detail, long now) {
     breaker.throttled();
     throttledSince = OptionalLong.of(throttledSince.orElse(now));
     if (batch.isProbe()) {
-      breaker.delayProbe(now + Math.max(retryAfter.toNanos(), SECONDS.toNanos(1)));
+      throttleDetail = detail.isEmpty() ? "" : ": " + detail;
+      breaker.delayProbe(now + THROTTLED_IS_TROUBLE);
     }
+  }
+
+  /** Whether nothing but rate limits has come back for a while. A probe then asks why. */
+  boolean isThrottled(long now) {
+    return now - throttledSince.orElse(now) > THROTTLED_IS_TROUBLE;
   }
 
   /** A fault that may pass. {@code detail} is the gateway's own words. */
@@ -145,9 +154,15 @@ final class Monitor {
     if (tooHeavy != null) {
       return new Health.Trouble(Health.Kind.OUTAGE, gateway, tooHeavy, 0);
     }
-    return now - throttledSince.orElse(now) > THROTTLED_IS_TROUBLE
-        ? new Health.Trouble(Health.Kind.THROTTLED, gateway, "it answers only HTTP 429", 0)
-        : null;
+    if (!isThrottled(now)) {
+      return null;
+    }
+    boolean endless = now - throttledSince.getAsLong() > THROTTLED_IS_OUTAGE;
+    return new Health.Trouble(
+        endless ? Health.Kind.OUTAGE : Health.Kind.THROTTLED,
+        gateway,
+        "it answers only HTTP 429" + throttleDetail,
+        0);
   }
 
   Health health(long failedRows, boolean waiting, long now) {

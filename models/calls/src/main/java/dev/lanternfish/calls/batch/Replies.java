@@ -67,8 +67,8 @@ final class Replies {
     switch (outcome) {
       case Outcome.Answered _, Outcome.BadPack _ -> replied(batch, outcome, now);
       case Outcome.Reworded _ -> {}
-      case Outcome.Throttled(Duration retryAfter, String _) -> {
-        monitor.throttled(batch, retryAfter, now);
+      case Outcome.Throttled(Duration retryAfter, String detail) -> {
+        monitor.throttled(batch, detail, now);
         blame.delay(calls, retryAfter);
       }
       case Outcome.BadInput(Result.Failure failure) when mayBeOurCap(batch, failure) ->

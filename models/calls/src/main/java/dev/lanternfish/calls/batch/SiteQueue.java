@@ -226,9 +226,12 @@ public final class SiteQueue {
   /** A probe goes when no row can show that the model works, and none that is open soon will. */
   private boolean isProbeDue(long now) {
     Evidence.Suspect suspect = blame.awaitingProof();
-    boolean proof = suspect != null && (backlog() == 0 || monitor.isTooHeavy());
+    boolean proof =
+        (suspect != null || blame.isDelaying()) && (backlog() == 0 || monitor.isTooHeavy());
+    // Calls that have gone to the fallback come back only once a probe is answered.
     boolean recovery =
-        monitor.breaker.isOpen() ? calls.anyWaiting() || model.fallback() != null : isDownAndLeft();
+        (calls.anyWaiting() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
+            || isFailingOver(now);
     if (!(proof || recovery || monitor.awaitsValue()) || !monitor.breaker.mayProbe(now)) {
       return false;
     }
@@ -238,13 +241,8 @@ public final class SiteQueue {
     }
     Batch last = open.getLast();
     long patience = Math.max(PROOF_PATIENCE, 2 * habits.usualNanos()) << Math.min(openProbes, 5);
-    boolean mayProve = last.sentAt >= since && (last.isProbe() || suspect != null);
+    boolean mayProve = last.sentAt >= since && (last.isProbe() || proof);
     return !mayProve || now - last.sentAt > patience;
-  }
-
-  /** Its calls have gone to the fallback, and only a probe can bring them back. */
-  private boolean isDownAndLeft() {
-    return model.fallback() != null && monitor.breaker.cause() != null;
   }
 
   private void hedge(long now) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -109,6 +110,34 @@ class BlameTest extends Simulated {
     assertThat(job.ledger.waitingFor().orElseThrow()).contains("gateway \"main\"", "HTTP 500");
     gateway.failShare = 0;
     job.finish().assertRight();
+  }
+
+  @Test
+  void aRateLimitThatNeverEndsIsAnOutageAndIsQuoted() {
+    gateway.failShare = 1;
+    gateway.failStatus = 429;
+    gateway.retryAfter = Duration.ofSeconds(5);
+    Run job = world.job(rows("row", 100)).start();
+    Run query = world.query(List.of("mine")).finish();
+
+    assertThat(query.error).hasMessageContaining("HTTP 429: Not today.");
+    assertThat(query.seconds).isBetween(65.0, 75.0);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("HTTP 429: Not today.");
+    gateway.failShare = 0;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aLongRetryAfterEndsOnceTheGatewayTakesRequestsAgain() {
+    gateway.failShare = 1;
+    gateway.failStatus = 429;
+    gateway.retryAfter = Duration.ofSeconds(60);
+    Run query = world.query(List.of("mine")).start();
+    world.time.run(8);
+    gateway.failShare = 0;
+
+    assertThat(query.finish().assertRight().seconds).isLessThan(12);
+    assertThat(gateway.requestsFor("mine")).isEqualTo(2);
   }
 
   @Test

@@ -75,6 +75,7 @@ final class Service {
   double tailShare;
   double failShare;
   int failStatus = 500;
+  Duration retryAfter = Duration.ZERO;
   boolean unreachable;
   boolean cutsEveryAnswer;
   int mostInputs = Integer.MAX_VALUE;
@@ -226,7 +227,10 @@ final class Service {
           new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
       arrivals.add(arrival);
       arrival.status = statusOf(arrival);
-      byte[] body = arrival.status == 200 ? answer(arrival, request) : "{}".getBytes(UTF_8);
+      byte[] body =
+          arrival.status == 200
+              ? answer(arrival, request)
+              : Json.write(Map.of("error", Map.of("message", "Not today.")));
       Set<Exchange.Listener> connection = alone ? new LinkedHashSet<>() : shared;
       connection.add(listener);
       mostOpen = Math.max(mostOpen, ++open);
@@ -237,7 +241,7 @@ final class Service {
               hangUp(connection);
             } else if (end(connection, listener)) {
               arrival.readAt = time.now();
-              listener.replied(new Reply(arrival.status, Duration.ZERO, false, body));
+              listener.replied(new Reply(arrival.status, retryAfter, false, body));
             }
           },
           latency(arrival));
