@@ -35,7 +35,9 @@ final class DateTimeParser {
 
   /** As in {@code Thu Mar 05 10:00:00 UTC 2026}, where the year comes last. */
   private static final Pattern YEAR_LAST =
-      Pattern.compile("^([a-z ]+ \\d\\d?)( \\d+:.*)( \\d{4})$");
+      Pattern.compile("^([a-z ]+ \\d\\d?)( \\d+:.*)( \\d{4})( [a-z][\\w/+-]*| [-+][\\d:]+)?$");
+
+  private static final Pattern NOISE = Pattern.compile(" (?:at|on) ");
 
   /** As in a web server's log: {@code 05/Mar/2026:10:00:00 +0000}. */
   private static final Pattern LOG_DATE = Pattern.compile("^(\\d\\d?/[a-z]{3}/\\d{4}):");
@@ -77,7 +79,7 @@ final class DateTimeParser {
       if (lower.length() > MAX_LENGTH) {
         throw Errors.invalidText(type);
       }
-      Matcher parts = SYNTAX.matcher(respelled(lower, type));
+      Matcher parts = SYNTAX.matcher(respelled(NOISE.matcher(lower).replaceAll(" "), type));
       if (!parts.matches()
           || (parts.group("hour") == null
               && parts.group("first") == null
@@ -108,7 +110,7 @@ final class DateTimeParser {
     }
     return text.equals("epoch")
         ? "1970-01-01 00:00z"
-        : YEAR_LAST.matcher(LOG_DATE.matcher(text).replaceFirst("$1 ")).replaceFirst("$1$3$2");
+        : YEAR_LAST.matcher(LOG_DATE.matcher(text).replaceFirst("$1 ")).replaceFirst("$1$3$2$4");
   }
 
   /** The number of a month from its English name or the first letters of that, or 0. */
@@ -157,7 +159,10 @@ final class DateTimeParser {
             ? sessionZone
             : Zones.ofLiteral(zoneName)
                 .orElseThrow(
-                    () -> zoneName.contains("/") ? Zones.unknown() : Errors.invalidText(type));
+                    () ->
+                        zoneName.matches(".*/.*|[a-z]+[-+]\\d+")
+                            ? Zones.unknown()
+                            : Errors.invalidText(type));
     long time = time();
     return switch (type.kind()) {
       case TIME -> time;

@@ -40,7 +40,7 @@ final class NumberText {
     Matcher parts = Decimals.SYNTAX.matcher(number);
     if (!parts.matches()) {
       return switch (number.toLowerCase(Locale.ROOT)) {
-        case "nan" -> Double.NaN;
+        case "nan", "+nan", "-nan" -> Double.NaN;
         case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
         case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
         default -> throw Errors.invalidText(type);

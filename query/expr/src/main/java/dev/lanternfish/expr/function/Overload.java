@@ -40,6 +40,7 @@ public final class Overload {
   private final @Nullable Implementation implementation;
   private boolean isVolatile;
   private boolean strict = true;
+  private boolean preferred;
 
   Overload(String declaration, FunctionKind kind, @Nullable Implementation implementation) {
     Matcher parts = DECLARATION.matcher(declaration);
@@ -72,6 +73,16 @@ public final class Overload {
   public Overload volatileResult() {
     isVolatile = true;
     return this;
+  }
+
+  /** Declares that it is the one to take when the arguments' types leave a choice. */
+  public Overload preferred() {
+    preferred = true;
+    return this;
+  }
+
+  boolean isPreferred() {
+    return preferred;
   }
 
   public FunctionKind kind() {

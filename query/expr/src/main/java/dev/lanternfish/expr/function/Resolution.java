@@ -49,6 +49,7 @@ final class Resolution {
                         && Category.of(parameter) == Category.of(argument)));
     candidates = forUnknowns(candidates);
     candidates = assumingUnknownsMatch(candidates, Casts::isImplicit);
+    candidates = keep(candidates, Overload::isPreferred);
     if (candidates.size() > 1) {
       throw failure(SqlState.AMBIGUOUS_FUNCTION, "is not unique");
     }

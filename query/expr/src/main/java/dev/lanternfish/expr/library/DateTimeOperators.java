@@ -72,7 +72,9 @@ final class DateTimeOperators {
   }
 
   private static long at(long date, long time) {
-    return Times.midnight(date) + (Times.isInfiniteDate(date) ? 0 : time);
+    return Times.isInfiniteDate(date)
+        ? Times.midnight(date)
+        : Times.checkTimestamp(Math.addExact(Times.midnight(date), time));
   }
 
   private static void declareOverlaps(Library library) {

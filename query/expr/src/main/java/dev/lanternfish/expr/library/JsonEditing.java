@@ -42,7 +42,11 @@ final class JsonEditing {
     add(library, "-(jsonb, text)", row -> without(row.text(0), List.of(row.text(1))));
     add(library, "-(jsonb, text[])", row -> without(row.text(0), row.array(1)));
     add(library, "-(jsonb, int4)", JsonEditing::withoutElement);
-    add(library, "#-(jsonb, text[])", row -> edit(container(row.text(0)), row.array(1), REMOVAL));
+    add(
+        library,
+        "#-(jsonb, text[])",
+        row ->
+            row.text(0).equals("[]") ? "[]" : edit(container(row.text(0)), row.array(1), REMOVAL));
     add(library, "jsonb_set(jsonb, text[], jsonb, bool?)", JsonEditing::set);
     add(library, "jsonb_concat(jsonb, jsonb)", row -> concat(row.text(0), row.text(1)));
     add(

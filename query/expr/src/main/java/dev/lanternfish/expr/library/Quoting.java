@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
@@ -10,6 +11,8 @@ import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Quoting for SQL text, and format. */
 public final class Quoting {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"|([\\w\\P{ASCII}&&\\D][\\w$\\P{ASCII}]*+))\\s*+(\\.)?");
   private static final Pattern PLAIN_FIELD = Pattern.compile("[^\\s\"\\\\(),]+");
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-)?(\\d{1,9})?(.?))", Pattern.DOTALL);
@@ -54,6 +60,12 @@ public final class Quoting {
                         ? null
                         : CastKernels.toText(row.value(0), row.type(0), row.zone())))
         .seesNulls();
+    library.add(
+        "parse_ident(text, bool?) text[]",
+        row -> parseName(row.text(0), row.count() < 2 || row.bool(1)));
+    library.addSet(
+        "pg_get_keywords() word:text,catcode:text,barelabel:bool,catdesc:text",
+        _ -> KEYWORDS.stream().sorted().map(word -> List.of(word, "R", false, "reserved")));
     library.add("row_text(any?...) text", Quoting::row).seesNulls();
     library
         .add("format(text, any?...) text", row -> row.nullable(0) == null ? null : format(row))
@@ -64,6 +76,24 @@ public final class Quoting {
     return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static List<String> parseName(String text, boolean strict) {
+    List<String> parts = new ArrayList<>();
+    for (Matcher part = NAME_PART.matcher(text); part.find(); ) {
+      Effort.spend(Effort.OBJECT_BYTES);
+      parts.add(
+          part.group(1) == null
+              ? Ascii.toLowerCase(part.group(2))
+              : part.group(1).replace("\"\"", "\""));
+      if (part.group(3) == null) {
+        if (part.end() == text.length() || !strict) {
+          return parts;
+        }
+        break;
+      }
+    }
+    throw Errors.invalidParameter("string is not a valid identifier");
   }
 
   private static String literal(@Nullable String text) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.base.Ascii;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -78,6 +79,13 @@ final class StringFunctions {
         row -> splitPart(row.text(0), row.text(1), row.integer(2)));
     library.add("overlay(text, text, int4, int4?) text", StringFunctions::overlay);
     library.add("ascii(text) int4", row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0));
+    library.add(
+        "one_byte(text) text",
+        row ->
+            row.text(0).matches("\\\\[0-3][0-7]{2}")
+                ? oneByte(Integer.parseInt(row.text(0).substring(1), 8))
+                : oneByte(row.text(0).isEmpty() ? 0 : row.text(0).charAt(0)));
+    library.add("one_byte(int4) text", row -> oneByte(row.integer(0)));
     library.add("chr(int4) text", row -> character(row.integer(0)));
     library.add("normalize(text, text?) text", row -> normalize(row.text(0), form(row)));
     library.add(
@@ -278,5 +286,13 @@ final class StringFunctions {
           SqlState.PROGRAM_LIMIT_EXCEEDED, "requested character is not valid in text");
     }
     return Character.toString(code);
+  }
+
+  /** A value of the type "char". */
+  private static String oneByte(int code) {
+    if (code < 0 || code > Ascii.MAX) {
+      throw SqlException.unsupported("a \"char\" beyond ASCII");
+    }
+    return code == 0 ? "" : Character.toString(code);
   }
 }

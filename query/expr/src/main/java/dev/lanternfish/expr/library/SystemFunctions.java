@@ -16,7 +16,7 @@ final class SystemFunctions {
   private SystemFunctions() {}
 
   static void declare(Library library) {
-    // The number keeps two volatile inputs of aggregates from being taken for one.
+    // The number keeps two equal expressions from being taken for one.
     library.add("numbered_draw(T, int4) T", row -> row.value(0));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 

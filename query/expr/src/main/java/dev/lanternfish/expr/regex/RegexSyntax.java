@@ -156,6 +156,10 @@ final class RegexSyntax {
       if (Integer.parseInt(reference.group(1)) > groups) {
         throw invalid("invalid backreference number");
       }
+      if (splitsUnpredictably) {
+        throw SqlException.unsupported(
+            "a backreference after a repeated group that can match nothing");
+      }
       needsBacktracking = true;
       branches = true;
       return quantified(Piece.character(reference.group()), true);

@@ -1,5 +1,7 @@
 package dev.lanternfish.expr.template;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -8,6 +10,7 @@ import java.util.regex.Pattern;
 
 /** A template such as {@code YYYY-MM-DD}, taken apart. */
 public record DateTemplate(List<Token> tokens) {
+  private static final int MAX_LENGTH = 10_000;
   private static final String FIELDS =
       "HH24|HH12|HH|MI|MS|US|FF[1-6]|SSSSS?|SS|[AP]M|[AP]\\.M\\.|Y,YYY|Y{1,4}|IDDD|ID|IW|IY{0,3}|BC|AD|B\\.C\\.|A\\.D\\.|MONTH|MON|MM|DAY|DY|D{1,3}|WW?|CC|J|Q|RM|TZH|TZM|TZ|OF|FX";
   private static final Pattern TOKEN =
@@ -32,6 +35,11 @@ public record DateTemplate(List<Token> tokens) {
   public record Token(String name, String text, boolean trimmed, String ordinal) {}
 
   public static DateTemplate parse(String template) {
+    if (template.length() > MAX_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a template may have at most " + MAX_LENGTH + " characters");
+    }
     return new DateTemplate(
         TOKEN
             .matcher(template)

@@ -65,7 +65,7 @@ public final class Zones {
     if (NAMED.containsKey(key) || !offset.matches()) {
       return Optional.ofNullable(NAMED.get(key));
     }
-    if (posix && offset.group(4) != null && !key.contains(":")) {
+    if ((posix || offset.group(1) != null) && offset.group(4) != null && !key.contains(":")) {
       return Optional.empty();
     }
     int seconds = 0;
@@ -83,12 +83,15 @@ public final class Zones {
     Map<String, ZoneId> zones = new HashMap<>(REGIONS);
     String abbreviations =
         "z=Z utc=Z gmt=Z wet=Z est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06 pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10"
-            + " ast=-04 adt=-03 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=+03 ist=+02 hkt=+08 sgt=+08 jst=+09 kst=+09 aest=+10 aedt=+11 nzst=+12 nzdt=+13"
+            + " ast=-04 adt=-03 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 ist=+02 hkt=+08 jst=+09 kst=+09 aest=+10 aedt=+11 nzst=+12 nzdt=+13"
             + " met=+01 mest=+02 awst=+08 acst=+09:30 acdt=+10:30 brt=-03 nst=-03:30 ndt=-02:30 wat=+01 sast=+02 eat=+03 idt=+03 pkt=+05 ict=+07 pht=+08";
     Splitter.on(' ')
         .withKeyValueSeparator('=')
         .split(abbreviations)
         .forEach((name, offset) -> zones.put(name, ZoneOffset.of(offset)));
+    // These stand for whatever offset they had at the time.
+    zones.put("sgt", ZoneId.of("Asia/Singapore"));
+    zones.put("msk", MoscowStandardTime.register());
     return Map.copyOf(zones);
   }
 }

@@ -4,6 +4,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.JoinKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a join's parts need to know of its plan node, worked out once. */
 record JoinSpec(
@@ -11,14 +12,16 @@ record JoinSpec(
     List<SqlType> leftTypes,
     List<SqlType> rightTypes,
     List<Integer> leftKeys,
-    List<Integer> rightKeys) {
+    List<Integer> rightKeys,
+    @Nullable Nearness nearness) {
   JoinSpec(Join node) {
     this(
         node,
         node.left().types(),
         node.right().types(),
         node.keys().stream().map(Join.Key::left).toList(),
-        node.keys().stream().map(Join.Key::right).toList());
+        node.keys().stream().map(Join.Key::right).toList(),
+        Nearness.of(node).orElse(null));
   }
 
   JoinKind kind() {

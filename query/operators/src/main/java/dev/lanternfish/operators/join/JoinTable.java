@@ -1,5 +1,8 @@
 package dev.lanternfish.operators.join;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.KeyIndex;
 import dev.lanternfish.operators.stage.Pages;
@@ -9,6 +12,7 @@ import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,8 @@ final class JoinTable {
   /** Written by all the probing threads, only ever to true, and read once they have all ended. */
   private final boolean[] matched;
 
+  private final Supplier<UnitVectors> unitVectors = Suppliers.memoize(this::scaleVectors);
+
   JoinTable(JoinSpec spec, Page rows, KeyIndex groups, int[] groupOfRow) {
     this.spec = spec;
     this.rows = rows;
@@ -55,6 +61,15 @@ final class JoinTable {
 
   int size() {
     return rows.getPositionCount();
+  }
+
+  UnitVectors unitVectors() {
+    return unitVectors.get();
+  }
+
+  private UnitVectors scaleVectors() {
+    int column = requireNonNull(spec.nearness()).rightColumn();
+    return UnitVectors.of(spec.rightTypes().get(column), rows.getBlock(column));
   }
 
   long bytesPerRow() {

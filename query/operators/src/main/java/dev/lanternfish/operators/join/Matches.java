@@ -31,9 +31,16 @@ final class Matches extends AbstractIterator<Page> {
   private final byte[] outcomes;
   private final int[] candidates;
   private final int pairsPerPage;
+  private final @Nullable NearPairs near;
   private int row;
 
-  Matches(JoinSpec spec, JoinTable table, @Nullable Node residual, Page left, byte[] outcomes) {
+  Matches(
+      JoinSpec spec,
+      JoinTable table,
+      @Nullable Node residual,
+      Page left,
+      byte[] outcomes,
+      NearPairs.@Nullable Best best) {
     this.spec = spec;
     this.table = table;
     this.residual = residual;
@@ -51,11 +58,21 @@ final class Matches extends AbstractIterator<Page> {
                 Pages.TARGET_BYTES, Pages.bytesPerRow(left) + table.bytesPerRow(), 1)
             : Pages.MAX_ROWS;
     this.pairsPerPage = table.hasUniqueKeys() ? Math.min(matching + 1, fitting) : fitting;
+    this.near =
+        best != null && residual != null && spec.nearness() instanceof Nearness nearness
+            ? new NearPairs(
+                nearness,
+                spec.leftTypes().get(nearness.leftColumn()),
+                left,
+                table,
+                best,
+                (leftRows, rightRows, count) -> filter(residual, leftRows, rightRows, count))
+            : null;
   }
 
   @Override
   protected @Nullable Page computeNext() {
-    if (row == candidates.length) {
+    if (near == null ? row == candidates.length : near.isFinished()) {
       return endOfData();
     }
     int[] leftRows = new int[pairsPerPage];
@@ -63,11 +80,13 @@ final class Matches extends AbstractIterator<Page> {
     boolean oneEach =
         table.hasUniqueKeys() || (residual == null && !spec.putsOutPairs() && !spec.marksRight());
     int count =
-        oneEach
-            ? firstPairs(leftRows, rightRows)
-            : spec.putsOutPairs()
-                ? allPairs(leftRows, rightRows)
-                : undecidedPairs(leftRows, rightRows);
+        near != null
+            ? near.next(leftRows, rightRows)
+            : oneEach
+                ? firstPairs(leftRows, rightRows)
+                : spec.putsOutPairs()
+                    ? allPairs(leftRows, rightRows)
+                    : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
       count = filter(residual, leftRows, rightRows, count);
     }

@@ -12,6 +12,7 @@ import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.JoinKind;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
+import java.lang.ref.WeakReference;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,16 @@ final class Prober {
   private final RightSide right;
   private final @Nullable Node residual;
 
+  /** What the right rows of the last table have met so far, where they own a similarity join. */
+  private NearPairs.@Nullable Best best;
+
+  private WeakReference<JoinTable> bestOf = new WeakReference<>(null);
+
   Prober(JoinSpec spec, RightSide right, StatementContext statement) {
     this.spec = spec;
     this.right = right;
-    Expr condition = spec.node().residual();
+    Expr condition =
+        spec.nearness() instanceof Nearness nearness ? nearness.others() : spec.node().residual();
     this.residual =
         condition == null
             ? null
@@ -37,8 +44,19 @@ final class Prober {
    * @param last whether no more tables follow, so that the left rows' outcomes are final
    */
   Iterator<Page> probe(JoinTable table, Page left, byte[] outcomes, boolean last) {
-    Iterator<Page> pairs = new Matches(spec, table, residual, left, outcomes);
+    Iterator<Page> pairs = new Matches(spec, table, residual, left, outcomes, best(table, left));
     return last ? Pages.then(pairs, () -> Pages.of(loneRows(left, outcomes))) : pairs;
+  }
+
+  private NearPairs.@Nullable Best best(JoinTable table, Page left) {
+    Nearness nearness = spec.nearness();
+    if (nearness != null && (nearness.leftOwns() || !bestOf.refersTo(table))) {
+      best =
+          new NearPairs.Best(
+              nearness, nearness.leftOwns() ? left.getPositionCount() : table.size());
+      bestOf = new WeakReference<>(table);
+    }
+    return best;
   }
 
   /** The left rows that the join puts out without a right row. */

@@ -33,6 +33,9 @@ final class TableBuilder {
   boolean add(Page page, Reservation memory) {
     rows.add(page);
     keyBytes += Pages.columns(page, spec.rightKeys()).getSizeInBytes();
+    if (spec.nearness() instanceof Nearness nearness) {
+      keyBytes += page.getBlock(nearness.rightColumn()).getSizeInBytes() / 2;
+    }
     return Spilling.mayGrow(
         memory, rows.retainedBytes() + keyBytes + (long) INDEX_BYTES_PER_ROW * rows.rows());
   }

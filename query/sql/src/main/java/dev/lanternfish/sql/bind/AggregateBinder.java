@@ -112,6 +112,9 @@ final class AggregateBinder {
 
   private Rel.AggregateValue orderedSet(Call call, Scope inside, @Nullable Term filter) {
     List<SortItem> items = call.aggregation().orderBy();
+    if (Functions.kindOf(call.name()).orElseThrow() == FunctionKind.WINDOW || items.size() > 1) {
+      throw SqlException.unsupported("this use of WITHIN GROUP with " + call.name());
+    }
     // Only percentiles have a direct argument, and an untyped one is a single fraction.
     List<Term> direct =
         inside.bindAll(call.arguments()).stream()
@@ -119,9 +122,6 @@ final class AggregateBinder {
             .toList();
     List<Term> bound =
         Terms.concat(direct, inside.bindAll(items.stream().map(SortItem::value).toList()));
-    if (Functions.kindOf(call.name()).orElseThrow() == FunctionKind.WINDOW || items.size() > 1) {
-      throw SqlException.unsupported("this use of WITHIN GROUP with " + call.name());
-    }
     Signature signature = typing.resolve(call.name(), bound);
     checkKind(call, signature.kind());
     // A direct argument has one value for a group. This only checks that.

@@ -36,10 +36,18 @@ final class CallBinder {
           "current_database");
   private static final Map<String, List<String>> PARAMETER_NAMES =
       Map.of(
-          "make_interval", List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
-          "make_date", List.of("year", "month", "day"),
-          "make_time", List.of("hour", "min", "sec"),
-          "make_timestamp", List.of("year", "month", "mday", "hour", "min", "sec"));
+          "make_interval",
+          List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
+          "jsonb_set",
+          List.of("jsonb_in", "path", "replacement", "create_if_missing"),
+          "jsonb_insert",
+          List.of("jsonb_in", "path", "replacement", "insert_after"),
+          "make_date",
+          List.of("year", "month", "day"),
+          "make_time",
+          List.of("hour", "min", "sec"),
+          "make_timestamp",
+          List.of("year", "month", "mday", "hour", "min", "sec"));
   private static final Set<String> CAST_FUNCTIONS =
       Set.of(
           "date",
@@ -92,8 +100,9 @@ final class CallBinder {
               "COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
     }
     if (name.equals("grouping")) {
+      List<Term> keys = scope.level().aggregateInput(() -> scope.bindAll(written));
       AggregateBinder.checkPlace(scope);
-      return scope.level().grouping().membership(scope.bindAll(written));
+      return scope.level().grouping().membership(keys);
     }
     List<Term> arguments = new RowBinder(scope).arguments(name, written, false);
     return new CatalogCallBinder(scope)
@@ -153,6 +162,13 @@ final class CallBinder {
   static List<Expression> positional(Call call) {
     if (call.named().isEmpty()) {
       return call.arguments();
+    }
+    if (call.name().startsWith("jsonb_path_")) {
+      // The paths that we take raise no error, so there is nothing to silence.
+      if (call.named().keySet().equals(Set.of("silent"))) {
+        return call.arguments();
+      }
+      throw SqlException.unsupported("an argument of " + call.name() + " by name");
     }
     List<String> remaining =
         PARAMETER_NAMES.getOrDefault(call.name(), List.of()).stream()

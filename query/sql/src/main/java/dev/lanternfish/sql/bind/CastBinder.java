@@ -15,12 +15,16 @@ import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Explicit casts. We have no type such as regclass: its value is an oid, which turns into its name
  * where it is cast to text or returned to the client.
  */
 final class CastBinder {
+  private static final Set<String> FUNCTION_COLUMNS =
+      Set.of("typinput", "typoutput", "typreceive", "typsend");
+
   private final Scope scope;
   private final Typing typing;
 
@@ -61,6 +65,9 @@ final class CastBinder {
       return explicit(rows.text(cast.operand()), type);
     }
     Term operand = scope.bind(cast.operand());
+    if (cast.type().equals(TypeName.of(TypeName.ONE_BYTE))) {
+      return explicit(typing.call("one_byte", typing.typed(operand)), type);
+    }
     return explicit(
         Category.of(type) == Category.STRING ? printed(cast.operand(), operand) : operand, type);
   }
@@ -89,6 +96,16 @@ final class CastBinder {
     }
   }
 
+  /** pg_type's columns of type regproc hold names, which stand for oids beside a number. */
+  Term beside(Expression written, Term term, Term other) {
+    return written instanceof Expression.ColumnName(List<String> parts)
+            && FUNCTION_COLUMNS.contains(parts.getLast())
+            && Category.of(term.type()) == Category.STRING
+            && Category.of(other.type()) == Category.NUMBER
+        ? convert("regproc", "_oid", term)
+        : term;
+  }
+
   /** The term, or the object's name if PostgreSQL would give it a type such as regclass. */
   Term printed(Expression written, Term term) {
     Optional<String> type =
@@ -96,6 +113,9 @@ final class CastBinder {
             ? objectType(written)
             : Optional.empty();
     if (type.isPresent() && term.type().kind() == Kind.ARRAY) {
+      if (type.get().equals("regtype")) {
+        return convert("regtype", "sout", term);
+      }
       throw SqlException.unsupported("printing an array of " + type.get());
     }
     return type.map(name -> convert(name, "out", term)).orElse(term);
@@ -104,7 +124,8 @@ final class CastBinder {
   /** The type of the cast or the to_regclass that an expression takes its value from. */
   private static Optional<String> objectType(Expression written) {
     return switch (written) {
-      case Expression.Cast cast when cast.type().isObjectName() -> Optional.of(cast.type().name());
+      case Expression.Cast cast when TypeName.of(cast.type().name()).isObjectName() ->
+          Optional.of(cast.type().name());
       case Expression.Call call when call.name().startsWith("to_reg") ->
           Optional.of(call.name().substring("to_".length()));
       default ->

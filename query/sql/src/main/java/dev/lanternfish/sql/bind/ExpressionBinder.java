@@ -47,8 +47,15 @@ final class ExpressionBinder {
           new RangeBinder(scope).bind(infix);
       case Expression.Infix infix when infix.operator().equals("||") ->
           typing.call("||", printable(infix.left()), printable(infix.right()));
-      case Expression.Infix infix ->
-          typing.call(infix.operator(), bind(infix.left()), bind(infix.right()));
+      case Expression.Infix infix -> {
+        Term left = bind(infix.left());
+        Term right = bind(infix.right());
+        CastBinder casts = new CastBinder(scope);
+        yield typing.call(
+            infix.operator(),
+            casts.beside(infix.left(), left, right),
+            casts.beside(infix.right(), right, left));
+      }
       case Expression.And and -> Terms.and(conditions(and.operands(), "AND"));
       case Expression.Or or -> Terms.or(conditions(or.operands(), "OR"));
       case Expression.Not not -> Terms.not(typing.condition(bind(not.operand()), "NOT"));

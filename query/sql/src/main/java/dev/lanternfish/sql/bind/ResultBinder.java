@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What happens to the select list's rows: DISTINCT, ORDER BY, OFFSET and LIMIT. */
 final class ResultBinder {
@@ -70,6 +72,27 @@ final class ResultBinder {
 
   /** Columns that nothing sorts by stay as terms, to be computed only for the rows that remain. */
   Output finish(Rel input, List<Term> columns) {
+    return finish(input, columns, UnaryOperator.identity());
+  }
+
+  /**
+   * Under DISTINCT ON with an order, a set-returning function that is no key runs on the chosen
+   * rows.
+   */
+  Output finish(
+      Rel input, List<Term> columns, Generators generators, UnaryOperator<Term> overGroups) {
+    UnaryOperator<Rel> generate = rel -> generators.apply(rel, overGroups);
+    boolean late =
+        !distinctOn.isEmpty()
+            && !orderBy.isEmpty()
+            && Stream.concat(distinctOn.stream(), orderBy.stream().map(SortColumn::index))
+                .map(columns::get)
+                .flatMap(Terms::inputs)
+                .noneMatch(generators::defines);
+    return late ? finish(input, columns, generate) : finish(generate.apply(input), columns);
+  }
+
+  private Output finish(Rel input, List<Term> columns, UnaryOperator<Rel> afterSort) {
     List<Term> values = new ArrayList<>(columns);
     Rel rel = computeKeys(input, values);
     List<Ordering> order = new ArrayList<>();
@@ -87,7 +110,7 @@ final class ResultBinder {
         IntStream.range(0, names.size())
             .mapToObj(i -> new Field(names.get(i), values.get(i)))
             .toList();
-    return new Output(limit(rel, order), fields);
+    return new Output(limit(rel, order, afterSort), fields);
   }
 
   /** Replaces the values that rows are compared by with variables. */
@@ -109,7 +132,7 @@ final class ResultBinder {
         : new Rel.Compute(input, assignments);
   }
 
-  private Rel limit(Rel input, List<Ordering> order) {
+  private Rel limit(Rel input, List<Ordering> order, UnaryOperator<Rel> afterSort) {
     RowCounts counts = new RowCounts(limits, scope);
     Rel rel = input;
     if (limits.withTies() && order.isEmpty()) {
@@ -117,20 +140,26 @@ final class ResultBinder {
           SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
     }
     if (!counts.areConstant()) {
-      return limitByNumbering(input, order, counts);
+      return limitByNumbering(afterSort.apply(input), order, counts);
     }
     long offset = counts.offset();
     long count = counts.count();
     if (limits.withTies() && count > 0) {
       Variable rank = new Variable("rank", SqlType.BIGINT);
-      rel = Windows.numbering(rel, "rank", new Windows.Arrangement(List.of(), order), rank);
       rel =
-          new Rel.Filter(
-              rel, Terms.compare("<=", rank, Terms.bigint(LongMath.saturatedAdd(offset, count))));
+          Windows.numbering(
+              afterSort.apply(rel), "rank", new Windows.Arrangement(List.of(), order), rank);
+      rel =
+          new Rel.Sort(
+              new Rel.Filter(
+                  rel,
+                  Terms.compare("<=", rank, Terms.bigint(LongMath.saturatedAdd(offset, count)))),
+              order);
       count = Long.MAX_VALUE;
+    } else {
+      rel = afterSort.apply(order.isEmpty() ? rel : new Rel.Sort(rel, order));
     }
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
-    rel = order.isEmpty() ? rel : new Rel.Sort(rel, order);
     return limited ? new Rel.Limit(rel, offset, count) : rel;
   }
 

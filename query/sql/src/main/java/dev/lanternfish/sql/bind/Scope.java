@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
@@ -97,9 +98,11 @@ record Scope(
 
   WholeRow wholeRow(Expression expression) {
     List<String> name = tableName(expression);
-    Term present = table(name).orElseThrow().present();
+    Source.Table table = table(name).orElseThrow();
+    Term present = table.present();
     return new WholeRow(
-        star(name),
+        Streams.zip(table.rowNames().stream(), star(name).stream().map(Field::value), Field::new)
+            .toList(),
         present instanceof Variable ? read(new Field("present", present), owner(name)) : present);
   }
 

@@ -23,9 +23,12 @@ final class SelectBinder {
 
     // The keys come first, since subqueries in the other clauses read them.
     Map<Expression, Term> keys = new HashMap<>();
+    boolean severalSets = select.groupBy().sets().size() > 1;
     for (List<Expression> set : select.groupBy().sets()) {
       grouping.addSet(
-          set.stream().map(key -> keys.computeIfAbsent(key, list::groupKey)).toList(),
+          set.stream()
+              .map(key -> keys.computeIfAbsent(key, _ -> list.groupKey(key, severalSets)))
+              .toList(),
           select.groupBy().distinct());
     }
     list.bindRest();
@@ -51,8 +54,10 @@ final class SelectBinder {
     if (having != null) {
       rel = new Rel.Filter(rel, overGroups.apply(having));
     }
-    Generators generators = level.generators(Clause.SELECT);
-    rel = level.windows().apply(rel, overGroups);
-    return result.finish(generators.apply(rel, overGroups), values);
+    return result.finish(
+        level.windows().apply(rel, overGroups),
+        values,
+        level.generators(Clause.SELECT),
+        overGroups);
   }
 }

@@ -10,7 +10,9 @@ import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryBody;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ final class SelectList {
 
   /** Null until it is known whether GROUP BY claims the column. */
   private final List<@Nullable Term> terms = new ArrayList<>();
+
+  private final Map<Term, Integer> columnOfKey = new HashMap<>();
 
   SelectList(Scope scope, List<Field> fields) {
     this.scope = scope;
@@ -70,13 +74,22 @@ final class SelectList {
   }
 
   /** Unlike ORDER BY, GROUP BY takes a name as an input column's before a result column's. */
-  Term groupKey(Expression key) {
+  Term groupKey(Expression key, boolean severalSets) {
     Scope inGroupBy = scope.in(Clause.GROUP_BY);
     boolean input =
         key instanceof Expression.ColumnName(List<String> parts)
             && Source.find(scope.source().fields(), parts.getFirst()).isPresent();
-    int index = input ? -1 : resultColumn(key, "GROUP BY", inGroupBy);
-    return index < 0 ? scope.typing().key(inGroupBy.bind(key)) : asKey(index, inGroupBy);
+    int index = input ? written.indexOf(key) : resultColumn(key, "GROUP BY", inGroupBy);
+    if (index < 0) {
+      return scope.typing().key(inGroupBy.bind(key));
+    }
+    Term term = asKey(index, inGroupBy);
+    if (severalSets && columnOfKey.computeIfAbsent(term, _ -> index) != index) {
+      // Two columns with one expression are two keys, of which a grouping set may have just one.
+      term = scope.typing().call("numbered_draw", term, Terms.integer(index));
+      terms.set(index, term);
+    }
+    return term;
   }
 
   /** The index of the column to sort by, which is added if there is none yet. */

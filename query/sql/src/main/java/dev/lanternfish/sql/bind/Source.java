@@ -23,10 +23,13 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
 
   /**
    * @param name has a schema only for a stored relation without an alias
+   * @param rowNames what the whole row calls its fields: a stored relation's own names, whatever
+   *     the alias
    * @param scalar whether the name, as a value, is the one column of a function and not a row
    * @param present as in {@link WholeRow}
    */
-  record Table(QualifiedName name, List<Field> fields, boolean scalar, Term present) {
+  record Table(
+      QualifiedName name, List<Field> fields, List<String> rowNames, boolean scalar, Term present) {
     boolean isNamed(List<String> qualifier) {
       return name.name().equals(qualifier.getLast())
           && (qualifier.size() == 1 || qualifier.get(qualifier.size() - 2).equals(name.schema()));
@@ -39,7 +42,10 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
             ? output.fields()
             : output.renamed(alias.name(), alias.columnNames()).fields();
     QualifiedName visible = alias == null ? name : new QualifiedName(null, alias.name());
-    return new Source(output.rel(), fields, List.of(new Table(visible, fields, false, Terms.TRUE)));
+    List<String> rowNames =
+        (name.schema() == null ? fields : output.fields()).stream().map(Field::name).toList();
+    return new Source(
+        output.rel(), fields, List.of(new Table(visible, fields, rowNames, false, Terms.TRUE)));
   }
 
   Source asScalar() {
@@ -47,7 +53,10 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
         rel,
         fields,
         tables.stream()
-            .map(table -> new Table(table.name(), table.fields(), true, table.present()))
+            .map(
+                table ->
+                    new Table(
+                        table.name(), table.fields(), table.rowNames(), true, table.present()))
             .toList());
   }
 
@@ -63,7 +72,11 @@ record Source(Rel rel, List<Field> fields, List<Table> tables) {
                     table.present() instanceof Variable
                         ? table
                         : new Table(
-                            table.name(), table.fields(), table.scalar(), marker.variable()))
+                            table.name(),
+                            table.fields(),
+                            table.rowNames(),
+                            table.scalar(),
+                            marker.variable()))
             .toList());
   }
 

@@ -139,6 +139,9 @@ final class ChangeParser {
       throw SqlException.unsupported(
           "assigning several columns from anything but a row or a subquery");
     }
+    if (values.stream().anyMatch(Expression.Star.class::isInstance)) {
+      throw SqlException.unsupported("assigning several columns from a row with *");
+    }
     if (values.size() != columns.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "number of columns does not match number of values");

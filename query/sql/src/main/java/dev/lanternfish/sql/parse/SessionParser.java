@@ -2,8 +2,10 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,6 +28,9 @@ final class SessionParser {
     if (tokens.accept("set")) {
       return Optional.of(set());
     }
+    if (tokens.accept("reset", "role") || tokens.accept("reset", "session", "authorization")) {
+      return Optional.of(new SessionStatement.NothingToDo("RESET", List.of()));
+    }
     if (tokens.accept("reset")) {
       return Optional.of(new SessionStatement.ResetSetting(settingOrAll()));
     }
@@ -39,7 +44,10 @@ final class SessionParser {
       throw SqlException.unsupported("DISCARD of anything but ALL");
     }
     if (tokens.accept("unlisten", "*")) {
-      return Optional.of(new SessionStatement.Unlisten());
+      return Optional.of(new SessionStatement.NothingToDo("UNLISTEN", List.of()));
+    }
+    if (tokens.acceptAny("analyze", "analyse")) {
+      return Optional.of(analyze());
     }
     if (tokens.accept("deallocate")) {
       tokens.accept("prepare");
@@ -65,6 +73,10 @@ final class SessionParser {
       String zone = tokens.acceptAny("local", "default") ? null : OptionParser.value(tokens);
       return new SessionStatement.SetSetting("timezone", zone, local);
     }
+    if (tokens.accept("synchronize_seqscans")) {
+      OptionParser.settingValue(tokens);
+      return new SessionStatement.NothingToDo("SET", List.of());
+    }
     if (tokens.accept("schema")) {
       return new SessionStatement.SetSetting("search_path", tokens.string(), local);
     }
@@ -75,16 +87,33 @@ final class SessionParser {
         OptionParser.settingName(tokens), OptionParser.settingValue(tokens), local);
   }
 
+  /** Statistics are written with each file, so they are never stale. */
+  private Statement analyze() {
+    if (tokens.at("(")) {
+      OptionParser.options(tokens);
+    }
+    tokens.accept("verbose");
+    return new SessionStatement.NothingToDo(
+        "ANALYZE",
+        tokens.atStatementEnd()
+            ? List.of()
+            : tokens.list(
+                () -> {
+                  QualifiedName name = tokens.qualifiedName();
+                  tokens.optionalNames();
+                  return name;
+                }));
+  }
+
   private Statement declare() {
     String name = tokens.name();
     tokens.acceptAny("insensitive", "asensitive");
     tokens.accept("no", "scroll");
     tokens.refuseAny(Set.of("binary", "scroll"), "DECLARE ...");
     tokens.expect("cursor");
-    tokens.refuse("with", "hold");
-    tokens.accept("without", "hold");
+    boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
     tokens.expect("for");
-    return new SessionStatement.DeclareCursor(name, query.get());
+    return new SessionStatement.DeclareCursor(name, query.get(), withHold);
   }
 
   private Statement fetch(boolean discard) {

@@ -26,7 +26,7 @@ public final class StatementParser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Keywords.words(
           """
-          analyse analyze call checkpoint cluster do execute import listen load lock notify prepare
+          call checkpoint cluster do execute import listen load lock notify prepare
           refresh reindex security
           """);
   private static final Set<String> UNSUPPORTED_OBJECTS =
@@ -54,6 +54,9 @@ public final class StatementParser {
       if (!parser.tokens.accept(";")) {
         statements.add(parser.withText());
         if (!parser.tokens.atStatementEnd()) {
+          parser.tokens.refuse("with", "check", "option");
+          parser.tokens.refuse("with", "local", "check");
+          parser.tokens.refuse("with", "cascaded", "check");
           throw parser.tokens.syntaxError();
         }
       }
@@ -125,6 +128,7 @@ public final class StatementParser {
     if (tokens.at("create") || tokens.at("alter") || tokens.at("drop")) {
       String verb = tokens.next().text().toUpperCase(Locale.ROOT);
       tokens.accept("or", "replace");
+      tokens.acceptAny("temp", "temporary", "unlogged");
       tokens.refuseAny(UNSUPPORTED_OBJECTS, verb);
       tokens.refuseAny(Set.of("schema"), verb);
     }

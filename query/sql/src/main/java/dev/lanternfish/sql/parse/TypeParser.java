@@ -41,9 +41,8 @@ final class TypeParser {
   private static TypeName elementType(Tokens tokens) {
     if (tokens.accept("pg_catalog", ".") || tokens.at(Token.Type.QUOTED_NAME)) {
       String name = tokens.label();
-      // The quoted "char" is the one-byte type of the catalog tables.
       return name.equals("char")
-          ? new TypeName("varchar", List.of(1), false)
+          ? TypeName.of(TypeName.ONE_BYTE)
           : new TypeName(name, modifiers(tokens), false);
     }
     tokens.accept("national");

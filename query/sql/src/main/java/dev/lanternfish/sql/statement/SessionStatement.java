@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.statement;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Statements about one session's settings, cursors and prepared statements. */
@@ -19,13 +20,16 @@ public sealed interface SessionStatement extends Statement {
 
   record DiscardAll() implements SessionStatement {}
 
-  /** Does nothing, since nothing can listen. Connection pools send it. */
-  record Unlisten() implements SessionStatement {}
+  /**
+   * A statement that clients send and that has no work here, but to check that its relations exist.
+   */
+  record NothingToDo(String tag, List<QualifiedName> relations) implements SessionStatement {}
 
   /** A null name is ALL. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 
-  record DeclareCursor(String name, DataStatement.Query query) implements SessionStatement {}
+  record DeclareCursor(String name, DataStatement.Query query, boolean withHold)
+      implements SessionStatement {}
 
   /** FETCH, or MOVE if {@code discard}. Cursors only go forward; ALL is Long.MAX_VALUE. */
   record Fetch(String cursor, long count, boolean discard) implements SessionStatement {}

@@ -10,11 +10,20 @@ import java.util.List;
  * @param modifiers the numbers in parentheses
  */
 public record TypeName(String name, List<Integer> modifiers, boolean array) {
+  /** The quoted "char" of the catalog tables. */
+  public static final String ONE_BYTE = "\"char\"";
+
   public static TypeName of(String name) {
     return new TypeName(name, List.of(), false);
   }
 
   public SqlType resolve() {
+    if (name.equals(ONE_BYTE)) {
+      return new TypeName("varchar", List.of(1), array).resolve();
+    }
+    if (array && new TypeName(name, modifiers, false).isObjectName()) {
+      return SqlType.arrayOf(SqlType.OID);
+    }
     return TypeNames.resolve(array ? name + "[]" : name, modifiers);
   }
 

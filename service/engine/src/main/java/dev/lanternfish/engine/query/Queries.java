@@ -59,7 +59,11 @@ public final class Queries {
   public BoundStatement bind(DataStatement statement) {
     var effects = new BindingEffects();
     Supplier<BoundStatement> bind =
-        () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
+        () -> {
+          try (var _ = scope.activity().effort()) {
+            return binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
+          }
+        };
     BoundStatement bound = bind.get();
     boolean stale = !LiteralRows.isInsertOf(bound) && scope.transaction().writeHeldRows();
     if (effects.prepare(scope, bound) || stale) {
@@ -85,11 +89,13 @@ public final class Queries {
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
-    return scope
-        .services()
-        .planner()
-        .withSmallTables(smallRows)
-        .plan(query, scope.context(), target, rowLimit);
+    try (var _ = scope.activity().effort()) {
+      return scope
+          .services()
+          .planner()
+          .withSmallTables(smallRows)
+          .plan(query, scope.context(), target, rowLimit);
+    }
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */

@@ -180,7 +180,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void requestAnswered() {
     runner.requestAnswered();
-    if (transaction.isOpen()) {
+    // A cursor WITH HOLD goes on running, so it holds what an open transaction would.
+    if (transaction.isOpen() || portals.values().anyMatch(Portal::isHeldAndUnread)) {
       idleness.inTransaction(
           status() == Status.FAILED,
           settings().duration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
@@ -218,6 +219,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       idleness.end();
       abandon();
       transaction.rollBack();
+      portals.close(null);
     } finally {
       onClose.run();
     }
@@ -356,7 +358,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void closePortalsAfter(long made) {
-    portals.removeAfter(made);
+    portals.removeAfter(made, Portal::isHeld);
+  }
+
+  @Override
+  public void holdCursors() {
+    portals.values().forEach(Portal::committed);
   }
 
   Scope startStatement(Activity activity, List<Expr.Constant> parameters) {

@@ -20,6 +20,8 @@ final class Portal {
   private final @Nullable RowShape shape;
   private @Nullable Activity activity;
   private @Nullable Cursor cursor;
+  private boolean withHold;
+  private boolean held;
 
   /**
    * @param parsed null for an empty query
@@ -74,5 +76,22 @@ final class Portal {
 
   void discardRows() {
     cursor = null;
+  }
+
+  void holdOnceCommitted() {
+    withHold = true;
+  }
+
+  void committed() {
+    held = withHold;
+  }
+
+  /** Whether it is a cursor WITH HOLD that has outlived its transaction. */
+  boolean isHeld() {
+    return held;
+  }
+
+  boolean isHeldAndUnread() {
+    return held && cursor != null && !cursor.ended();
   }
 }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements, or its portals, by name. The empty name may be used anew. */
@@ -46,10 +48,21 @@ final class Registry<T> {
     return added;
   }
 
-  /** Removes what came after {@link #added} gave this count. */
-  void removeAfter(long count) {
-    List.copyOf(Maps.filterValues(entries, entry -> entry.number() > count).keySet())
+  /** Removes what came after {@link #added} gave this count, unless it is to stay. */
+  void removeAfter(long count, Predicate<T> stays) {
+    List.copyOf(
+            Maps.filterValues(
+                    entries, entry -> entry.number() > count && !stays.test(entry.value()))
+                .keySet())
         .forEach(this::remove);
+  }
+
+  void removeIf(Predicate<T> goes) {
+    removeAfter(0, goes.negate());
+  }
+
+  Stream<T> values() {
+    return entries.values().stream().map(Numbered::value);
   }
 
   T get(String name) {
@@ -70,7 +83,7 @@ final class Registry<T> {
   /** Removes one entry, which must exist, or with null all of them. */
   void close(@Nullable String name) {
     if (name == null) {
-      removeAfter(0);
+      removeIf(_ -> true);
     } else {
       get(name);
       remove(name);

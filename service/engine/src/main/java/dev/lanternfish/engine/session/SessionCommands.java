@@ -55,7 +55,10 @@ final class SessionCommands {
         yield new Result.Command("RESET");
       }
       case SessionStatement.Show show -> show(show);
-      case SessionStatement.Unlisten _ -> new Result.Command("UNLISTEN");
+      case SessionStatement.NothingToDo idle -> {
+        idle.relations().forEach(name -> scope.names().require(name));
+        yield new Result.Command(idle.tag());
+      }
       case SessionStatement.DiscardAll _ -> discardAll(scope);
       case SessionStatement.Deallocate deallocate -> {
         session.statements().close(deallocate.name());
@@ -93,16 +96,22 @@ final class SessionCommands {
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     session.statements().close(null);
+    session.portals().removeIf(Portal::isHeld);
     transaction.resetSettings();
     RelationCommands.dropContents(scope.transaction(), scope.names().temporarySchema());
     return new Result.Command("DISCARD ALL");
   }
 
   private Result declare(Scope scope, SessionStatement.DeclareCursor declare) {
-    transaction.requireExplicit("DECLARE CURSOR");
+    if (!declare.withHold()) {
+      transaction.requireExplicit("DECLARE CURSOR");
+    }
     var portal =
         new Portal(
             new ParsedStatement(declare.query(), declare.query().sql()), scope.parameters(), null);
+    if (declare.withHold()) {
+      portal.holdOnceCommitted();
+    }
     session.portals().add(declare.name(), portal);
     session.runner().declare(portal, declare.query());
     return new Result.Command("DECLARE CURSOR");

@@ -45,6 +45,9 @@ final class TransactionBlock {
     /** Closes all but the first so many that were made. */
     void closePortalsAfter(long made);
 
+    /** Lets the cursors WITH HOLD outlive the transaction, which has committed. */
+    void holdCursors();
+
     void notice(Notice notice);
   }
 
@@ -265,6 +268,7 @@ final class TransactionBlock {
 
   private void commit() {
     commitWork();
+    host.holdCursors();
     settings = settings.committed();
     end();
   }

@@ -63,7 +63,14 @@ public final class CatalogFunctions {
               BOOLEAN,
               acting((in, all) -> in.signal(all, true)),
               SqlType.INTEGER),
-          define("regtypein", SqlType.OID, (_, all) -> type((String) all.getFirst()).oid(), TEXT),
+          define(
+              "regtypein",
+              SqlType.OID,
+              (_, all) ->
+                  all.getFirst().toString().matches("(pg_catalog\\.)?trigger")
+                      ? PgTypes.TRIGGER
+                      : type((String) all.getFirst()).oid(),
+              TEXT),
           define(
               "to_regtype",
               SqlType.OID,

@@ -44,7 +44,9 @@ final class CatalogMacros {
     define("pg_get_viewdef", TEXT, ofNamedRelation("view_sql"), TEXT, BOOLEAN);
     define("to_regclass", OID, RELATION_OID, TEXT);
     define("regclassin", OID, orMissing(RELATION_OID, Keyspace.RELATIONS), TEXT);
-    definePrivilegeTest("has_table_privilege", "relation", "regclass", "upper(%s)");
+    // A privilege is granted on all of a table's columns.
+    definePrivilegeTest(
+        "has_table_privilege has_any_column_privilege", "relation", "regclass", "upper(%s)");
     definePrivilegeTest("has_schema_privilege", "schema", "regnamespace", "upper(%s)");
     // Every member inherits, so membership and usage are one.
     definePrivilegeTest("pg_has_role", "role", "regrole", "replace(upper(%s), 'MEMBER', 'USAGE')");
@@ -77,6 +79,42 @@ final class CatalogMacros {
     // The catalog's columns of type regproc hold the function's name.
     define("regprocin regprocout", TEXT, "regexp_replace($1, '^pg_catalog[.]', '')", TEXT);
 
+    define(
+        "regproc_oid",
+        OID,
+        "(array_position('{%s}'::text[], $1) + %d)::oid"
+            .formatted(String.join(",", PgTypes.functions()), PgFunctions.FIRST_OID - 1),
+        TEXT);
+    define(
+        "regtypesout",
+        SqlType.arrayOf(TEXT),
+        "CASE WHEN $1 IS NOT NULL THEN ARRAY(SELECT regtypeout(type) FROM unnest($1) WITH ORDINALITY types (type, place) ORDER BY place) END",
+        SqlType.arrayOf(OID));
+    define("has_column_privilege", BOOLEAN, "has_table_privilege($1, $3)", TEXT, TEXT, TEXT);
+    define(
+        "has_column_privilege", BOOLEAN, "has_table_privilege($1, $2, $4)", TEXT, TEXT, TEXT, TEXT);
+
+    define(
+        "_pg_char_max_length",
+        INTEGER,
+        "CASE WHEN $1 IN (1042, 1043) AND $2 >= 0 THEN $2 - 4 END",
+        OID,
+        INTEGER);
+    define(
+        "_pg_numeric_precision",
+        INTEGER,
+        "CASE $1::bigint WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53 WHEN 1700 THEN nullif($2, -1) - 4 >> 16 END",
+        OID,
+        INTEGER);
+    define(
+        "_pg_numeric_scale",
+        INTEGER,
+        "CASE WHEN $1 IN (20, 21, 23) THEN 0 WHEN $1 = 1700 THEN nullif($2, -1) - 4 & 2047 END",
+        OID,
+        INTEGER);
+    // Whoever may connect may call any built-in function.
+    define("has_function_privilege", BOOLEAN, "upper($2) = 'EXECUTE'", TEXT, TEXT);
+    define("has_function_privilege", BOOLEAN, "upper($3) = 'EXECUTE'", TEXT, TEXT, TEXT);
     define(
         "pg_get_function_arguments pg_get_function_identity_arguments",
         TEXT,

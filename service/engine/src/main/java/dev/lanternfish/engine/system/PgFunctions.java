@@ -10,6 +10,7 @@ import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.expr.TypeNames;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalogs of functions: the library's, the catalog's own and those that call a model. */
 final class PgFunctions {
-  private static final int FIRST_OID = 3000;
+  static final int FIRST_OID = 3000;
   private static final int LANGUAGE = 12;
 
   private record Listed(int oid, Declaration function) {
@@ -50,6 +51,19 @@ final class PgFunctions {
 
   private static List<Listed> list() {
     List<Listed> all = new ArrayList<>();
+    PgTypes.functions()
+        .forEach(
+            name ->
+                all.add(
+                    new Listed(
+                        FIRST_OID + all.size(),
+                        new Declaration(
+                            name,
+                            FunctionKind.SCALAR,
+                            List.of(Declaration.ANY),
+                            false,
+                            Declaration.ANY,
+                            false))));
     Streams.concat(
             Functions.declarations().stream(), CatalogFunctions.declarations(), modelFunctions())
         // Operators are declared as functions too.
@@ -106,6 +120,8 @@ final class PgFunctions {
             listed -> listed.function().parameters().stream().map(Integer::longValue).toList())
         .constant(SqlType.arrayOf(SqlType.OID), null, "proallargtypes")
         .constant(SqlType.arrayOf(SqlType.TEXT), null, "proargmodes proargnames proacl")
+        .constant(SqlType.TEXT, null, "proargdefaults")
+        .constant(SqlType.SMALLINT, 0, "pronargdefaults")
         .text("prosrc", Listed::name);
   }
 
@@ -128,6 +144,16 @@ final class PgFunctions {
         .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "specific_schema routine_schema")
         .name("specific_name", listed -> listed.name() + "_" + listed.oid())
         .name("routine_name", Listed::name)
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "type_udt_catalog")
+        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "type_udt_schema")
+        .name(
+            "type_udt_name",
+            listed ->
+                TypeNames.byOid(listed.function().result())
+                    .map(PgTypes::catalogName)
+                    .orElse("anyelement"))
+        .constant(SqlType.INTEGER, null, "character_maximum_length numeric_precision numeric_scale")
+        .constant(SqlType.TEXT, null, "routine_definition")
         .text("routine_type", listed -> routineType(listed.function()))
         .text(
             "data_type",

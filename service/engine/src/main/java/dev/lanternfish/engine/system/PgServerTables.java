@@ -23,7 +23,23 @@ final class PgServerTables {
 
   static List<BuiltInTable<?>> all() {
     return List.of(
-        roles(), users(), members(), database(), settings(), accessMethods(), collations());
+        roles(),
+        users(),
+        members(),
+        database(),
+        settings(),
+        accessMethods(),
+        collations(),
+        characterSets());
+  }
+
+  private static BuiltInTable<String> characterSets() {
+    return new BuiltInTable<>(
+            BuiltInTables.INFORMATION_SCHEMA, "character_sets", _ -> List.of("UTF8"))
+        .constant(SqlType.NAME, null, "character_set_catalog character_set_schema")
+        .name("character_set_name", only -> only)
+        .constant(SqlType.NAME, "UCS", "character_repertoire")
+        .name("form_of_use", only -> only);
   }
 
   private static List<RoleEntry> roles(Scope scope) {

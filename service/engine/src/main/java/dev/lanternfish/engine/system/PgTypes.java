@@ -25,6 +25,8 @@ final class PgTypes {
           .flatMap(type -> Stream.of(type, SqlType.arrayOf(type)))
           .toList();
 
+  static final int TRIGGER = 2279;
+
   private static final Map<Integer, String> PSEUDO_TYPES =
       ImmutableMap.of(
           Declaration.ANY,
@@ -36,7 +38,9 @@ final class PgTypes {
           Declaration.ANY_NON_ARRAY,
           "anynonarray",
           Declaration.RECORD,
-          "record");
+          "record",
+          TRIGGER,
+          "trigger");
 
   private PgTypes() {}
 
@@ -52,10 +56,10 @@ final class PgTypes {
         .oid("typelem", type -> type.kind() == Kind.ARRAY ? type.elementType().oid() : 0)
         .oid("typarray", type -> type.kind().arrayOid())
         .oid("typcollation", PgTypes::collation)
-        .text("typinput", type -> type.kind() == Kind.ARRAY ? "array_in" : catalogName(type) + "in")
-        .text(
-            "typreceive",
-            type -> type.kind() == Kind.ARRAY ? "array_recv" : catalogName(type) + "recv")
+        .text("typinput", type -> function(type, "in"))
+        .text("typoutput", type -> function(type, "out"))
+        .text("typreceive", type -> function(type, "recv"))
+        .text("typsend", type -> function(type, "send"))
         .constant(SqlType.TEXT, "b", "typtype")
         .constant(SqlType.TEXT, ",", "typdelim")
         .constant(SqlType.BOOLEAN, true, "typisdefined")
@@ -64,6 +68,21 @@ final class PgTypes {
         .constant(SqlType.INTEGER, -1, "typtypmod")
         .constant(SqlType.INTEGER, 0, "typndims")
         .constant(SqlType.TEXT, null, "typdefault");
+  }
+
+  /**
+   * The functions that pg_type names, which drivers know types by. Each has the oid of its place.
+   */
+  static List<String> functions() {
+    return ALL.stream()
+        .flatMap(type -> Stream.of("in", "out", "recv", "send").map(use -> function(type, use)))
+        .distinct()
+        .toList();
+  }
+
+  private static String function(SqlType type, String use) {
+    String name = type.kind() == Kind.ARRAY ? "array" : catalogName(type);
+    return name + (name.matches("bool|bytea|name|int.|text|oid|float.|.*char") ? "" : "_") + use;
   }
 
   static String catalogName(SqlType type) {

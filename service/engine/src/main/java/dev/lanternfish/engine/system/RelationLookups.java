@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Two tables through which SQL's catalog functions find relations, since workers cannot. */
+/** The tables through which SQL finds relations and their sizes, since workers cannot. */
 final class RelationLookups {
   private record Named(RelationInfo relation, boolean visible) {
     List<String> spellings() {
@@ -44,6 +44,17 @@ final class RelationLookups {
             .column(
                 "privileges", SqlType.arrayOf(SqlType.TEXT), named -> named.relation().privileges())
             .text("view_sql", named -> named.relation().viewSql()),
+        BuiltInTable.inPgCatalog(
+                "pg_stat_user_tables",
+                scope ->
+                    RelationInfo.all(scope).stream()
+                        .filter(each -> each.stored(Table::rows).isPresent())
+                        .toList())
+            .oid("relid", RelationInfo::oid)
+            .name("schemaname", RelationInfo::schema)
+            .name("relname", RelationInfo::simpleName)
+            .bigint("n_live_tup", each -> each.stored(Table::rows).orElse(null))
+            .constant(SqlType.BIGINT, 0, "n_dead_tup"),
         BuiltInTable.inSystem("relation_spellings", RelationLookups::spellings)
             .text("spelling", Map.Entry::getKey)
             .oid("oid", Map.Entry::getValue));

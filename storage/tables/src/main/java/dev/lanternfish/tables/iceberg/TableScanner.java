@@ -197,7 +197,11 @@ public final class TableScanner implements Scanner {
   private static @Nullable ColumnIO find(TableMetadata table, Footer footer, NestedField field) {
     ColumnIO column =
         footer.hasFieldIds() ? footer.byId(field.fieldId()) : findByMapping(table, footer, field);
-    if (column == null && (field.initialDefault() != null || isIdentityPartition(table, field))) {
+    // A file with ids that lacks a column is older than it. An imported one may leave it to its
+    // folder.
+    if (column == null
+        && (field.initialDefault() != null
+            || (!footer.hasFieldIds() && isIdentityPartition(table, field)))) {
       throw SqlException.unsupported(
           "reading column \""
               + field.name()

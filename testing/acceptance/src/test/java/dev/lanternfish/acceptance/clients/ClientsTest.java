@@ -196,6 +196,18 @@ class ClientsTest {
   }
 
   @Test
+  void adbcAndPgcliWork() throws Exception {
+    assertThat(
+            Program.start(
+                    cluster.dir(),
+                    cluster.nodes().clientEnvironment(0),
+                    TestCluster.tool("office", "python"),
+                    Program.resource("office_clients.py"))
+                .finish(0))
+        .isEmpty();
+  }
+
+  @Test
   void aCopyThatFailsEarlyLeavesTheConnectionUsable() throws Exception {
     try (Sql sql = cluster.connect()) {
       sql.run("CREATE TABLE strict (id int NOT NULL)");
@@ -243,6 +255,7 @@ class ClientsTest {
           .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
       assertThat(sql.connection().getSchema()).isEqualTo("public");
       assertThat(sql.connection().isValid(10)).isTrue();
+      assertThat(catalog.getSQLKeywords()).contains("ilike");
     }
   }
 

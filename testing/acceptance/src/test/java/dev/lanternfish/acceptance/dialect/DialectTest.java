@@ -75,6 +75,16 @@ class DialectTest {
   }
 
   @Test
+  void whatUsersOfOtherEnginesReportAgrees() throws Exception {
+    try (SideBySide both = connect("reported")) {
+      statements("reported").forEach(sql -> both.compare(sql, Scales.COMPARED));
+      assertThat(both.ours("SELECT date '294247-01-10' + time '04:00:54.775808'").state())
+          .isEqualTo("22008");
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void writtenChangesAgree() throws Exception {
     try (SideBySide both = connect("public")) {
       both.setUp(

@@ -1,0 +1,48 @@
+-- Statements that users of other engines have reported.
+CREATE TABLE t AS SELECT * FROM (VALUES (1, 'a', 3, '{x,y}'::text[]), (2, 'a', 1, '{z}'), (3, 'a', 2, '{p}'), (4, 'b', 9, '{m,n}'), (5, 'b', 7, '{}')) v (id, team, prio, tags)
+SELECT DISTINCT ON (team) team, unnest(tags) FROM t ORDER BY team, prio DESC
+SELECT DISTINCT ON (team) team, unnest(tags) FROM t ORDER BY team, prio
+SELECT DISTINCT ON (team) team, unnest(tags) FROM t ORDER BY team, prio DESC LIMIT 3
+SELECT DISTINCT ON (team) team, upper(unnest(tags)) FROM t ORDER BY team DESC, prio DESC OFFSET 1
+SELECT DISTINCT ON (team) team, generate_series(1, 2) FROM t ORDER BY team
+SELECT DISTINCT ON (team) team, unnest(tags) AS tag FROM t ORDER BY team, tag DESC
+SELECT team AS x, team AS y FROM t WHERE id = 1 GROUP BY x, ROLLUP (y)
+SELECT team AS x, team AS y, count(*) FROM t GROUP BY GROUPING SETS (y, team)
+SELECT team AS x, team AS y FROM t GROUP BY ROLLUP (y)
+SELECT 'all' AS x, 'all' AS y FROM t GROUP BY ROLLUP (1, 2)
+SELECT timestamptz '2013-06-01 12:00 MSK', timestamptz '1995-06-01 12:00 MSK', timestamptz '2026-06-01 12:00 MSK', timestamptz '1980-06-01 12:00 SGT'
+SELECT date_trunc('day', timestamptz '2013-01-05 20:30Z', 'MSK')
+SELECT timestamptz '2026-04-01 08:15 GMT-0500'
+SELECT timestamptz '2026-04-01 08:15 GMT+02:00', timestamptz 'Tue Mar 10 17:32:01 2026 PST', timestamp 'Jan 5, 2027 at 9:00 AM'
+SELECT round((1 + 1e-400) ^ 1e400, 6), (1 - 1e-350) ^ 1e350 < 0.5, round(ln(1e-300), 20), (-1.000001) ^ 3000001
+SELECT to_jsonb(r) ? 'id', to_jsonb(s) ? 'a' FROM t r (a), (SELECT 1 AS id) s (a) WHERE r.a = 1
+SELECT '\102'::"char"::text, 'abc'::"char"::text, 65::"char"::text
+SELECT  '-NaN'::float8
+SELECT (SELECT r IN (0.1, 0.2, d)) FROM (SELECT 0.1::real AS r, 5::float8 AS d) v
+SELECT * FROM (SELECT 1.0 EXCEPT SELECT 1.00) s (x) WHERE x::text <> '1.00'
+SELECT jsonb_set('{}', '{a}', '1', create_if_missing => false), jsonb_path_exists('{"k": 1}', '$.k', silent => true), jsonb '[]' #- '{k}'
+SELECT convert_from('\xe9', 'LATIN1'), convert_from('\x81608740', 'SJIS'), convert_to('é', 'WIN1252')
+SELECT convert_to('€', 'LATIN1')
+SELECT parse_ident('T'), parse_ident(' "A.""b" . c1$ '), parse_ident('f(x)', false)
+SELECT parse_ident('a.')
+SELECT count(*) FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive WHERE t.typname = 'text'
+SELECT typname, typreceive::text, typsend::text, p.proname FROM pg_type t LEFT JOIN pg_proc p ON t.typreceive = p.oid WHERE typname IN ('text', '_int4', 'jsonb', 'interval', 'int8') AND (typreceive != 0 OR typsend != 0)
+SELECT character_set_name FROM information_schema.character_sets
+SELECT count(*) FROM pg_get_keywords() WHERE word = 'select'
+SELECT has_function_privilege(oid, 'EXECUTE'), prorettype <> 'trigger'::regtype FROM pg_proc WHERE proname = 'initcap'
+SELECT n_live_tup IS NOT NULL FROM pg_stat_user_tables WHERE schemaname = 'reported' AND relname = 't'
+ANALYZE t
+ANALYZE missing
+RESET ROLE
+SET synchronize_seqscans = off
+DECLARE held CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id
+FETCH 2 FROM held
+BEGIN
+DECLARE undone CURSOR WITH HOLD FOR SELECT 1
+ROLLBACK
+FETCH undone
+FETCH ALL FROM held
+CLOSE held
+FETCH held
+SELECT has_any_column_privilege(current_user, 't', 'SELECT'), has_column_privilege('t', 'id', 'UPDATE')
+SELECT count(*) FROM information_schema.sequences
