@@ -10,7 +10,7 @@ a permit, and writes.
 ## Knowing that a request arrived
 
 - **HTTP/2:** a PING after the request's last DATA frame. The request joins the next PING when its write completes, not
-  when it is issued, because flow control can hold a body back and let a PING overtake it. One PING is open at a time.
+  when it is issued, because flow control can hold a body back and let a PING overtake it.
 - **HTTP/1.1:** the plan was `TCP_INFO`'s count of unacknowledged packets. That count is also zero while data has not
   left the host, which is just the case of a cut link, so the client asks `SIOCOUTQ` (unsent plus unacknowledged bytes)
   instead. This was reasoned, not observed.
@@ -43,6 +43,33 @@ No output-cap field works everywhere, and embedding batch limits differ. Model o
 `max_tokens` is refused with a clear error where it is wrong, whereas `max_completion_tokens` is silently ignored, so
 starting with the first and switching on that error is always right and needs no option. Batch limits and `ai_agg`'s
 chunk size shrink on the gateway's refusal in the same way.
+
+## Frames that servers take for attacks
+
+A cancel reset all its streams at once. Netty servers allow 200 resets in 30 s and Jetty 128 control frames a second, so they
+dropped the connection under other statements: a 12,000-row job beside six cancels sent 12,595 and 13,062 requests. At a
+distance our own Netty did the same to itself. It answered each late frame of a reset stream with another reset, counted
+those against its server-side limit, and sent GOAWAY.
+
+| option | verdict |
+|---|---|
+| Pace the resets | Six a second cannot clear a cancel of a thousand streams. |
+| Never reset | A lone cancelled statement would hold the gateway's slots for 40 s. |
+| A connection for each statement | 300 analysts on 30 owners, with a handshake before each first call. |
+| **Pace them, and replace a connection that has too many** | Closing one that nobody else needs ends all its streams with no frame at all. |
+
+The worn connection serves until its replacement is open, since three round trips without one would idle the quota.
+Through nginx and Jetty, five cancels now cost a 4,000-row job under 0.2%.
+
+With one PING open at a time a request waited up to two round trips for its proof, and next door the PINGs had no limit
+at all. They now overlap, 10 ms apart. A rate alone does not satisfy Jetty, which counts frames as it reads them: a server that
+stalls for a second reads a burst. So at most ten are open, and at a distance they are spread over the round trip.
+
+## Large replies
+
+Fifty embeddings replies of 2 MB, interleaved by the server into buffers that doubled, ended a 1 GB worker. Smaller batches
+would have cured it at five times the requests. Instead each stream keeps a 64 kB window until it is given one of 16 MB of
+turns, which costs a large reply one more round trip.
 
 ## A false alarm
 

@@ -12,7 +12,7 @@ public enum PromptArgument {
   EXAMPLES,
   DESCRIPTIONS,
   MAX_TOKENS,
-  SCHEMA;
+  SCHEMA, ON_OVERFLOW;
 
   public String sqlName() {
     return name().toLowerCase(Locale.ROOT);
@@ -22,6 +22,7 @@ public enum PromptArgument {
     return switch (this) {
       case INSTRUCTIONS, EXAMPLES, MAX_TOKENS -> function.modelKind() == Model.Kind.CHAT;
       case DESCRIPTIONS -> function == ModelFunction.CLASSIFY;
+case ON_OVERFLOW -> function == ModelFunction.SUMMARIZE;
       case SCHEMA -> function == ModelFunction.EXTRACT;
     };
   }

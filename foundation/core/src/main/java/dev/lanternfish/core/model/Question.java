@@ -5,8 +5,9 @@ package dev.lanternfish.core.model;
  * request, so the wording that is sent is the wording that was hashed.
  *
  * @param instruction empty where the text is the whole prompt
+ * @param splits whether a text that is too long for the model is asked about in parts
  */
-public record Question(ModelFunction function, String instruction, AnswerShape shape, Size size) {
+public record Question(ModelFunction function, String instruction, AnswerShape shape, Size size, boolean splits) {
   /**
    * How long an answer may be. Gateways charge the cap against token limits whatever the answer's
    * length, so it is tight.

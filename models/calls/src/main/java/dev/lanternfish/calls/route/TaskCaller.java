@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.calls.wire.Texts;
@@ -46,11 +47,12 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
             site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
-      if (site.function() == ModelFunction.AGGREGATE) {
-        return GroupReduction.start(
-            (List<?>) arguments.getFirst(), text -> ask(caller, keys, text, sample));
-      }
-      return ask(caller, keys, (Slice) arguments.getFirst(), sample);
+Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, sample);
+if (site.function() == ModelFunction.AGGREGATE) {
+return GroupReduction.start((List<?>) arguments.getFirst(), ask);
+}
+Slice text = (Slice) arguments.getFirst();
+return keys.question.splits() ? GroupReduction.start(List.of(text.toStringUtf8()), ask) : ask(caller, keys, text, sample);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }

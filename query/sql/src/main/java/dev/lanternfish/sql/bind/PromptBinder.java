@@ -47,7 +47,7 @@ final class PromptBinder {
   private static Term convert(PromptArgument argument, Term value, Typing typing) {
     SqlType type =
         switch (argument) {
-          case INSTRUCTIONS, SCHEMA -> SqlType.TEXT;
+          case INSTRUCTIONS, SCHEMA, ON_OVERFLOW -> SqlType.TEXT;
           case EXAMPLES -> value.type().kind() == Kind.ARRAY ? TEXTS : SqlType.TEXT;
           case DESCRIPTIONS -> TEXTS;
           case MAX_TOKENS -> SqlType.BIGINT;
