@@ -12,7 +12,8 @@ public enum PromptArgument {
   EXAMPLES,
   DESCRIPTIONS,
   MAX_TOKENS,
-  SCHEMA, ON_OVERFLOW;
+  SCHEMA,
+  ON_OVERFLOW;
 
   public String sqlName() {
     return name().toLowerCase(Locale.ROOT);
@@ -22,7 +23,7 @@ public enum PromptArgument {
     return switch (this) {
       case INSTRUCTIONS, EXAMPLES, MAX_TOKENS -> function.modelKind() == Model.Kind.CHAT;
       case DESCRIPTIONS -> function == ModelFunction.CLASSIFY;
-case ON_OVERFLOW -> function == ModelFunction.SUMMARIZE;
+      case ON_OVERFLOW -> function == ModelFunction.SUMMARIZE;
       case SCHEMA -> function == ModelFunction.EXTRACT;
     };
   }

@@ -7,7 +7,8 @@ package dev.lanternfish.core.model;
  * @param instruction empty where the text is the whole prompt
  * @param splits whether a text that is too long for the model is asked about in parts
  */
-public record Question(ModelFunction function, String instruction, AnswerShape shape, Size size, boolean splits) {
+public record Question(
+    ModelFunction function, String instruction, AnswerShape shape, Size size, boolean splits) {
   /**
    * How long an answer may be. Gateways charge the cap against token limits whatever the answer's
    * length, so it is tight.

@@ -101,14 +101,17 @@ final class QuestionBuilder {
       whole.add(more);
     }
     examples().forEach(example -> whole.add("Example: " + example));
-    return new Question(function, limited(whole.toString()), shape, requestedSize().orElse(size), splits());
-}
+    return new Question(
+        function, limited(whole.toString()), shape, requestedSize().orElse(size), splits());
+  }
 
-private boolean splits() {
-Object choice = Objects.requireNonNullElse(named(PromptArgument.ON_OVERFLOW), "error");
-if (!List.of("error", "split").contains(choice)) { throw invalid("takes 'error' or 'split' for on_overflow"); }
-return choice.equals("split");
-}
+  private boolean splits() {
+    Object choice = Objects.requireNonNullElse(named(PromptArgument.ON_OVERFLOW), "error");
+    if (!List.of("error", "split").contains(choice)) {
+      throw invalid("takes 'error' or 'split' for on_overflow");
+    }
+    return choice.equals("split");
+  }
 
   private String descriptions(List<String> labels) {
     if (!(named(PromptArgument.DESCRIPTIONS) instanceof List<?> descriptions)) {

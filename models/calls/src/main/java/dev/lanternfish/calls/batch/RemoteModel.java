@@ -82,7 +82,7 @@ public final class RemoteModel {
     void answered() {
       if (--unanswered == 0 && size > largestAnswered && ++tooLarge >= SPLITS_TO_LEARN) {
         tooLarge = 0;
-        refusedInputs(size);
+        refusedInputs(size, 0);
       }
     }
   }
@@ -91,7 +91,9 @@ public final class RemoteModel {
     largestAnswered = Math.max(largestAnswered, count);
   }
 
-  void refusedInputs(int count) {
-    embeddingInputs = Math.clamp(count / 2, 1, embeddingInputs);
+  /** {@code stated} is the limit that the gateway named, or 0. */
+  void refusedInputs(int count, int stated) {
+    embeddingInputs =
+        Math.clamp(stated > 0 && stated < count ? stated : count / 2, 1, embeddingInputs);
   }
 }

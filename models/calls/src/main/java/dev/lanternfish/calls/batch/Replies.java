@@ -75,7 +75,8 @@ final class Replies {
           calls.getFirst().capHalvings++;
       case Outcome.BadInput(Result.Failure failure) when !batch.isProbe() ->
           blame.reject(calls, failure);
-      case Outcome.TooManyInputs _ when calls.size() > 1 -> remote.refusedInputs(calls.size());
+      case Outcome.TooManyInputs(int most) when calls.size() > 1 ->
+          remote.refusedInputs(calls.size(), most);
       case Outcome.BadInput(Result.Failure failure) -> refused(batch, failure.message(), "", now);
       case Outcome.TooManyInputs _ -> refused(batch, "the gateway took no input", "", now);
       case Outcome.Unexplained(SqlException error, String detail) ->

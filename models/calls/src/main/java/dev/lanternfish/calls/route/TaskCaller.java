@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.route;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.calls.wire.Texts;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +47,14 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
             site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
-Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, sample);
-if (site.function() == ModelFunction.AGGREGATE) {
-return GroupReduction.start((List<?>) arguments.getFirst(), ask);
-}
-Slice text = (Slice) arguments.getFirst();
-return keys.question.splits() ? GroupReduction.start(List.of(text.toStringUtf8()), ask) : ask(caller, keys, text, sample);
+      Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, sample);
+      if (site.function() == ModelFunction.AGGREGATE) {
+        return GroupReduction.start((List<?>) arguments.getFirst(), ask);
+      }
+      Slice text = (Slice) arguments.getFirst();
+      return keys.question.splits()
+          ? GroupReduction.start(List.of(text.toStringUtf8()), ask)
+          : ask(caller, keys, text, sample);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }

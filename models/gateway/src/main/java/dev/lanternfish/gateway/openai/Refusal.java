@@ -12,6 +12,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Usage;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -36,6 +37,12 @@ final class Refusal {
       Pattern.compile("content[_ ](filter|policy|management)|invalid_prompt|was filtered");
   private static final Pattern TOO_MANY_INPUTS =
       Pattern.compile("too many inputs|maximum allowed batch size|in one batch");
+  private static final Pattern STATED_LIMIT = Pattern.compile("(?:at most|max)\\D{0,40}(\\d{1,6})");
+
+  /** LiteLLM tells a spent budget from a rate limit only in its message. */
+  private static final Pattern NO_BUDGET =
+      Pattern.compile("(crossed|exceeded)[a-z ]{0,20}budget|budget[a-z ]{0,20}exceeded");
+
   private static final Pattern CAP_FIELD =
       Pattern.compile("unsupported.*max_tokens|max_tokens.*(not |un)supported");
   private static final Pattern SCHEMA = Pattern.compile("response[_ ]format|schema|grammar");
@@ -115,7 +122,9 @@ final class Refusal {
     if (!isError) {
       return Bodies.MALFORMED;
     }
-    if (status == 402 || NO_CREDIT.matcher(kind).find()) {
+    if (status == 402
+        || NO_CREDIT.matcher(kind).find()
+        || (status == 429 && NO_BUDGET.matcher(words).find() && !words.contains("token"))) {
       return fatal("has no credit left");
     }
     return switch (status) {
@@ -137,7 +146,8 @@ final class Refusal {
 
   private Outcome badRequest() {
     if (TOO_MANY_INPUTS.matcher(words).find()) {
-      return new Outcome.TooManyInputs();
+      Matcher most = STATED_LIMIT.matcher(words);
+      return new Outcome.TooManyInputs(most.find() ? Integer.parseInt(most.group(1)) : 0);
     }
     if (TOO_LONG.matcher(words).find()) {
       return tooLong();

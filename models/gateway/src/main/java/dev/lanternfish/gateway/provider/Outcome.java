@@ -30,8 +30,8 @@ public sealed interface Outcome {
   /** The gateway says that an input is too long or is filtered. */
   record BadInput(Result.Failure failure) implements Outcome {}
 
-  /** The gateway takes fewer inputs in a request. */
-  record TooManyInputs() implements Outcome {}
+  /** The gateway takes fewer inputs in a request: {@code most}, or 0 if it does not say. */
+  record TooManyInputs(int most) implements Outcome {}
 
   /** A refusal that does not say whether the input or the whole kind of request is wrong. */
   record Unexplained(SqlException error, String detail) implements Outcome {}

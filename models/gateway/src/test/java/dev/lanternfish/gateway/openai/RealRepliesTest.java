@@ -140,6 +140,8 @@ class RealRepliesTest extends ProviderFixture {
           400 | {'error':{'type':'None','message':'Key sk-abc1 is spent'}}      | (HTTP 400), detail=Key *** is spent
           400 | {'error':{'message':'System role not supported'}}               | system_message = 'off'
           500 | {'error':{'message':'input is too large to process'}}           | INPUT_TOO_LONG
+          429 | {'error':{'type':'None','message':'No deployments - crossed budget'}} | has no credit left
+          400 | {'error':{'message':'at most 100 requests can be in one batch'}} | most=100
           503 | <html>                                                          | overloaded=true
           """)
   void sortsErrorsWhereverTheyCome(int status, String body, String expected) {

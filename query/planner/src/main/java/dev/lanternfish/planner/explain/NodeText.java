@@ -2,6 +2,7 @@ package dev.lanternfish.planner.explain;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Filter;
@@ -204,7 +205,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
                 + " "
                 + ask.site().function().sqlName()
                 + "("
-                + wide.list(ask.arguments())
+                + arguments(ask, wide)
                 + ")"
                 + (ask.guard() == null ? "" : " when " + wide.of(ask.guard())));
       }
@@ -213,5 +214,19 @@ record NodeText(Annotations annotations, ZoneId zone) {
       }
     }
     return lines;
+  }
+
+  /** Each named argument follows the positional ones as a name and a value. */
+  private static String arguments(Ask ask, ExprText text) {
+    List<Expr> all = ask.arguments();
+    int positional = Math.min(all.size(), ask.site().function().parameterTypes().size());
+    StringBuilder list = new StringBuilder(text.list(all.subList(0, positional)));
+    for (int i = positional; i < all.size(); i += 2) {
+      list.append(", ")
+          .append(((Expr.Constant) all.get(i)).value())
+          .append(" => ")
+          .append(text.of(all.get(i + 1)));
+    }
+    return list.toString();
   }
 }

@@ -93,16 +93,18 @@ class DoubtfulAnswersTest {
         .hasToString("[[null], [input_too_long]]");
   }
 
-@Test
-void aLongTextIsSummarizedInPartsOnRequest() throws Exception {
-gateway.client().configure(Map.of("context_tokens", 1000));
-define("temperature = 0");
-String query = "SELECT ai_summarize(repeat('a', 3000) || repeat('b', 3000)%s)";
-assertThatThrownBy(() -> sql.run(query.formatted(""))).hasMessageContaining("input_too_long");
+  @Test
+  void aLongTextIsSummarizedInPartsOnRequest() throws Exception {
+    gateway.client().configure(Map.of("context_tokens", 1000));
+    define("temperature = 0");
+    String query = "SELECT ai_summarize(repeat('a', 3000) || repeat('b', 3000)%s)";
+    assertThatThrownBy(() -> sql.run(query.formatted(""))).hasMessageContaining("input_too_long");
 
-String parts = Answers.to("a".repeat(3000)).text() + "\n\n" + Answers.to("b".repeat(3000)).text();
-assertThat(sql.rows(query.formatted(", on_overflow => 'split'"))).containsExactly(List.of(Answers.to(parts).text()));
-}
+    String parts =
+        Answers.to("a".repeat(3000)).text() + "\n\n" + Answers.to("b".repeat(3000)).text();
+    assertThat(sql.rows(query.formatted(", on_overflow => 'split'")))
+        .containsExactly(List.of(Answers.to(parts).text()));
+  }
 
   private String define(String options) throws SQLException {
     String name = "m" + ++models;

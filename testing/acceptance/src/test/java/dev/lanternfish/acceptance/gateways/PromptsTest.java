@@ -122,6 +122,9 @@ class PromptsTest {
     assertThat(cluster.gateway().stats().arrivals).isEqualTo(20);
     assertThat(sql.rows("SELECT ai_agg(body, 'Sum up.', max_tokens => 99) FROM tickets"))
         .hasSize(1);
+    assertThat(sql.rows("EXPLAIN " + query.formatted(", max_tokens => 9")))
+        .asString()
+        .contains(", max_tokens => 9)");
     assertThatThrownBy(() -> sql.run("SELECT ai_complete('long', max_tokens => 2)"))
         .hasMessageContaining("raise max_tokens");
   }
