@@ -24,5 +24,5 @@ writer, and the planner cannot estimate how many partitions a computed key has. 
 The merge alone took 114 s. A profile put 77% of a worker's samples in turning the filter's 74,000 file names into a
 pruning expression, once for each file.
 
-The 365-day load is slower than before, since it writes its rows twice. An ordinary load by month took 1.3 s against 0.7 s,
-under a load that varied by more than that; it copies each row once more, and was not measured on an idle machine.
+The 365-day load is slower than before, since it writes its rows twice. An ordinary load by month copies each row once
+more, which was 6% of a worker's samples.

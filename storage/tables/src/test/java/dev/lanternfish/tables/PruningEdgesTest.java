@@ -12,12 +12,14 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,13 +121,40 @@ class PruningEdgesTest {
 
   @Test
   void aNullBesideAValueTooLongForBoundsIsFound() {
+    // No shorter text is an upper bound for this one, so the writer drops all statistics.
     warehouse.create("", column("x", SqlType.TEXT));
-    warehouse.insert(List.of(row("w".repeat(100_000)), row((Object) null)));
+    warehouse.insert(
+        List.of(
+            row(Character.toString(Character.MAX_CODE_POINT).repeat(10_000)), row((Object) null)));
     Expr isNull =
         new Expr.Special(
             Expr.Form.IS_NULL, List.of(new Expr.ColumnRef(0, SqlType.TEXT)), SqlType.BOOLEAN);
 
     assertThat(read(isNull)).contains(row((Object) null));
+  }
+
+  @Test
+  void aCountOfNoNullsIsNotBelievedWithoutBounds(@TempDir Path directory) throws Exception {
+    Python.run(
+        directory,
+        """
+        import pyarrow, pyarrow.parquet
+        pyarrow.parquet.write_table(pyarrow.table({'x': ['a' * 10_000, None]}), 'bare.parquet', store_schema=False)
+        # The long value has no bounds. Set the footer's count of nulls to 0.
+        rest, one_null, end = open('bare.parquet', 'rb').read().rpartition(bytes([0x1c, 0x36, 2]))
+        assert one_null
+        open('bare.parquet', 'wb').write(rest + bytes([0x1c, 0x36, 0]) + end)""");
+    Expr isNull =
+        new Expr.Special(
+            Expr.Form.IS_NULL, List.of(new Expr.ColumnRef(0, SqlType.TEXT)), SqlType.BOOLEAN);
+
+    // The rows are read instead of skipped, and the decoder finds that the footer is wrong.
+    assertFails(
+        () ->
+            warehouse.read(
+                scanAll(warehouse.files("parquet", directory.resolve("bare.parquet")), isNull)),
+        SqlState.DATA_CORRUPTED,
+        "bare.parquet");
   }
 
   @Test

@@ -169,6 +169,9 @@ class LogSafetyTest {
 
     store.delete(checkpoints.getFirst().key());
     assertFails(this::countOnANewNode, SqlState.DATA_CORRUPTED, "catalog/checkpoints/");
+    // One that a paused writer stores late leads nowhere.
+    new CatalogLog(store).checkpoint(CatalogSnapshot.EMPTY.next(Change.NONE, UUID.randomUUID()));
+    assertFails(this::countOnANewNode, SqlState.DATA_CORRUPTED, "catalog/checkpoints/");
   }
 
   @Test
