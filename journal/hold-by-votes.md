@@ -20,6 +20,8 @@ A successor cannot tell "all dead" from "cut off and still calling". So whatever
 The first four rows are arithmetic, and only the last design was built. It adds no message: a renewal carries the keeper's clock, and the next heartbeat echoes it. Two planted bugs, a minority that counts as a
 majority and a successor that does not wait for the voters, put a window over the quota at seeds 98 and 794.
 
+On real processes, with the only MinIO frozen for 45 s, a job at 2,000 requests/s used 98% or more in every 5 s. After these changes 12,000 further schedules broke no promise.
+
 - **A keeper without a hold must still answer.** One that pauses during a stall could otherwise never get votes again. It sends renewals of length 0.
 - **Proof of death.** The plan was that a new process at a voter's address counts for it. But nodes take any free port by default, so every restart would have cost 63 s.
   A node now finds its last life in the ledger and, if that was on this host, binds its port for a moment. A refused connection would not do, since a firewall refuses too.
