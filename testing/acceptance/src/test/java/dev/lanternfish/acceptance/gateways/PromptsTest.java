@@ -95,6 +95,27 @@ class PromptsTest {
     assertThat(fitting).isBetween(1L, 999L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT ai_classify(t, ARRAY(SELECT DISTINCT topic FROM topics)) FROM texts                    | a,b,c,d,e
+          SELECT ai_classify(t, (SELECT array_agg(topic) FROM topics)) FROM texts                       | a,b,c,d,e
+          WITH l AS (SELECT array_agg(topic) a FROM topics) SELECT ai_classify(t, l.a) FROM texts, l, l m WHERE m.a = l.a | a,b,c,d,e
+          SELECT ai_classify(t, ARRAY(SELECT topic FROM topics ORDER BY topic < 'd')) FROM texts        | d,e,a,b,c
+          SELECT ai_classify(t, ARRAY(SELECT unnest('{c,a,b}'::text[]))) FROM texts                     | c,a,b
+          """)
+  void labelsFromAQueryComeInOneOrder(String query, String labels) throws Exception {
+    sql.run("CREATE TEMP TABLE topics AS SELECT unnest('{e,c,a,d,b}'::text[]) AS topic");
+    sql.run("CREATE TEMP VIEW texts AS SELECT body AS t FROM tickets WHERE id <= 20");
+
+    assertThat(sql.rows(query))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows("SELECT ai_classify(t, '{%s}') FROM texts".formatted(labels)));
+  }
+
   @Test
   void aSchemaGivesNestedJson() throws Exception {
     Answers expected = Answers.to("a");
