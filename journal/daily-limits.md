@@ -24,3 +24,14 @@ spent there, which a statement's end does not change. The race did not recur in 
 
 Each coordinator writes totals under its own process id, and never increments. A commit whose outcome is unknown can then
 be repeated without counting twice.
+
+## Roles, midnight and false refusals
+
+A statement's budget was the user's remainder at its start. So midnight renewed nothing, a role's limit bound nobody, and a statement that outran a top-up failed with money left: one that
+needed 1.5 of 2 failed at 1.0.
+
+The ledger now asks the daily limits at every grant, for the user and each of their roles. A statement that finds the money reserved elsewhere waits, and fails only on what is spent. That made
+the estimate needless, and the room is again stated as unspent money, under the same lock as the bills.
+
+Waiting brought its own fault. Near the end of a limit, two coordinators each held three quarters of one request's cost, and both waited for ever. A coordinator that cannot get enough for one
+request now gives back what it has.

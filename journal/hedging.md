@@ -41,3 +41,13 @@ A request reserves the most that it can cost, within a ceiling that the coordina
 times the usual bill, so near the end of a budget only a request or two fit at a time. At first a stuck owner waited for
 its next 200 ms report, and a test with a budget of 3,000 tokens took 24 s. Reporting as soon as a reservation is released
 took that test class from 44 s to 8 s.
+
+## Slow answers, and slots
+
+With a median of 10 s and a tail of 20 to 40 s, a hedge sent at 30 s nearly always loses. The rule against losing then stopped hedging after 277, and the job waited 59 s for its last
+requests. A large site now hedges at twice the median while it has used under a quarter of its cap, and keeps 0.25% of its calls when it loses. The gain at 10 s was not measured apart.
+
+Under `max_in_flight`, stragglers took half the slots: 700 requests a second of a possible 1,590. Racing one would take a second slot, so it is given up and sent again, once. With 512 slots that
+gave 1,485 a second in the steady state, for 1.1% more requests, and never more than 512 open (`bench job --workers 3 --repeats 0 --rows 80000 --max-in-flight 512`, one run).
+
+A job that was taken over did not hedge the requests that it inherited, since its new coordinator knew no median. Owners now report the one that they remember.

@@ -1,0 +1,41 @@
+# Blame needs evidence
+
+## The problem
+
+A failure counted against a row if any other request had succeeded since, and six used it up. On 80 workers, 20 s of 500s on half the requests put 1,241 NULLs in a
+job. A 400 was the row's if that owner had ever had an answer, so spent credit committed 1,950 NULLs of 2,000, and a replay's first 400 failed the job for good.
+
+## The rule
+
+| option | verdict |
+|---|---|
+| More vendors' wordings | Each new service breaks it, and the failure is silent |
+| A fixed number of failures, with a success between each two | A flaky gateway always has a success. Planted in the simulation, it fails the partial outages at once |
+| Compare the row with other rows' first attempts | Sound, but where half the rows are really bad, each needs about 30 tries. By arithmetic only |
+| Compare it with rows that were answered in the end, and with probes (chosen) | Bad rows do not blur the rate. Fisher's exact test covers a lone row and a whole job alike |
+
+Three things were wrong in my first version on paper.
+
+- **Counting by when replies come.** With 10 s answers, successes from before an outage keep arriving during it, and make its failures look rare. Requests are counted in
+  the 50 ms in which they were sent.
+- **Dividing the risk by all rows.** The last bad row of a large job would need 18 tries. It is divided by the suspects, and a first failure is no evidence.
+- **A probe after every failure.** A `LIMIT 10` that meets one 500 would pay for a request that nobody asked for. A first failure is simply tried again.
+
+In the simulation, 100 bad rows in 20,000 take 3 tries each and no probe. A lone one takes about 10 tries and 9 probes, which is the price of the rule. No good row of
+8,000 failed in 40 s of 20% to 99% failures, with any of seven statuses.
+
+`x-should-retry: false` is no longer obeyed to the letter: it was the same unexplained refusal, with the same two ways to be wrong.
+
+One exception stays. While an owner has asked about fewer than 100 rows for a site, an error that names the input as too long or filtered is believed. Proof would cost such a
+query seconds and more probes than it has rows. A question that splits long texts always believes "too long", since that is how it finds their size.
+
+## When it is nobody's row
+
+A gateway that refuses everything, probes too, fails the statement. One that refuses nine requests in ten must not, so a job waits for 100 refused probes in a row,
+sent 50 ms apart, and for more where the gateway has often recovered.
+
+A worker with a stale key looks the same from inside. Asking another owner does not work, since a low quota has one owner and the others have no permits. So the worker gives up its
+shards, and the ledger waits for three workers' opinions. It stands down only if nothing at all has worked at that gateway, or one analyst's misspelt model would move the job's shards.
+
+"The first 100 all fail" cannot count failures as they come: with 10 s answers and 5% of rows refused at once, hundreds come before the first value. It counts the longest stretch
+after the last value, in the order of asking, of which 97% has failed. Demanding 100% would let one 40 s straggler hide 600,000 billed cut-offs.

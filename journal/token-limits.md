@@ -1,0 +1,42 @@
+# Token limits
+
+## The problem
+
+Each request held its prompt and its whole output cap for a minute. With answers of 50 tokens, summaries used 48% of the limit, and a cap of 4,096 left 4%. Turns were
+by request, so a job with 20 kB rows took 93% of the limit from one with short rows.
+
+## Counting
+
+`token_counting` names the gateway's rule. Under `usage` a request reserves its prompt and cap, and gives back the rest with its reply. Reserving only the likely answer would be
+faster, but a run of long answers would then pass the limit before anything could be corrected.
+
+## Learned caps
+
+Where the cap counts, the only gain is a smaller one. An owner keeps a histogram of answers as a share of their full cap, not in tokens. That one figure serves a translation, whose
+cap grows with its text, and a pack, whose cap grows with its rows. The cap is the step above the one that 199 answers in 200 fit.
+
+Simulated: 20,000 rows of 500 bytes, log-normal answers of about 49 tokens, 6 million tokens a minute, 3 owners, from start to end. The share is whole answers and their prompts over the limit.
+
+| rule | full cap | share | asked again |
+|---|---|---|---|
+| `prompt_plus_cap` | 256 | 75% | 0.09% |
+| `prompt_plus_cap` | 4,096 | 63% | 0.09% |
+| `usage` | 256 | 98% | 0.09% |
+| `larger`; `prompt` | 256; 4,096 | 130%; 132%, as answers count for nothing | 0.09%; none |
+
+The second row pays for learning: each owner's first 64 answers take the full cap. A longer job approaches the first row. With an 800-byte instruction and short rows, packs of 16
+took 9.5 s against 46.7 s, measured before packs were audited.
+
+On a real cluster of 3 workers and a busy machine, one run each, the overnight job on 200,000 distinct tickets at 20 million tokens a minute:
+
+| rule | seconds | real tokens over the limit, start to commit | busiest minute |
+|---|---|---|---|
+| `prompt_plus_cap` | 120.6 | 86% | 19.94 million |
+| `usage` | 109.1 | 95% | 19.92 million |
+
+The command is `bench job --workers 3 --placement ALL_OPEN --repeats 0 --answer-tokens 50 --tokens-per-minute 20000000 --rows 200000`.
+
+## Turns
+
+A turn now weighs the share of a second's quota that it uses, in requests or in tokens, whichever is more. Weighing by tokens alone would be unfair where requests bind. The jobs' floor
+of a fifth became a weight of 1 to 4 in the same queue, which removed its counter.
