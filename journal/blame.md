@@ -22,7 +22,7 @@ Three things were wrong in my first version on paper.
 - **A probe after every failure.** A `LIMIT 10` that meets one 500 would pay for a request that nobody asked for. A first failure is simply tried again.
 
 In the simulation, 100 bad rows in 20,000 take 3 tries each and no probe. A lone one takes about 10 tries and 9 probes, which is the price of the rule. No good row of
-8,000 failed in 40 s of 20% to 99% failures, with any of seven statuses.
+8,000 failed in 40 s of 20% to 99% failures with any of seven statuses, or of 5% closed connections.
 
 `x-should-retry: false` is no longer obeyed to the letter: it was the same unexplained refusal, with the same two ways to be wrong.
 

@@ -45,9 +45,15 @@ took that test class from 44 s to 8 s.
 ## Slow answers, and slots
 
 With a median of 10 s and a tail of 20 to 40 s, a hedge sent at 30 s nearly always loses. The rule against losing then stopped hedging after 277, and the job waited 59 s for its last
-requests. A large site now hedges at twice the median while it has used under a quarter of its cap, and keeps 0.25% of its calls when it loses. The gain at 10 s was not measured apart.
+requests. A large site now hedges at two deviations above the median while it has used under a quarter of its cap, and keeps 0.25% of its calls when it loses. The gain at 10 s was not measured apart.
 
 Under `max_in_flight`, stragglers took half the slots: 700 requests a second of a possible 1,590. Racing one would take a second slot, so it is given up and sent again, once. With 512 slots that
 gave 1,485 a second in the steady state, for 1.1% more requests, and never more than 512 open (`bench job --workers 3 --repeats 0 --rows 80000 --max-in-flight 512`, one run).
 
 A job that was taken over did not hedge the requests that it inherited, since its new coordinator knew no median. Owners now report the one that they remember.
+
+## The spread
+
+With summaries of 3 s that never took over 4.5 s, analysts still waited 9 s to hedge a straggler, and their median query took 11.8 s. The trigger is now 3.1 deviations of the log latency above the
+median, and at most the old three times. A sum of squares would not do, since 1% at 30 s raises the deviation from 0.35 to 0.58, so owners report a histogram and the spread is read from its 84th percentile.
+A young site has heard only its quickest answers, and would hedge a sixth of its requests, so it goes no lower than what earlier statements found.

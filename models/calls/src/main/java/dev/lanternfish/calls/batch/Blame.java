@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +30,7 @@ final class Blame {
   /** Some gateways name a whole minute for a slot that is free in a moment. */
   private static final long LONGEST_BLIND_WAIT = SECONDS.toNanos(5);
 
+  private static final int ROWS_OF_A_SMALL_SITE = 100;
   private static final int MOST_DOUBLINGS = 2;
   private static final int STRIKES_FOR_A_REFUSAL = 3;
   private static final int STRIKES_FOR_A_FAULT = 6;
@@ -55,13 +59,28 @@ final class Blame {
     this.onChange = onChange;
   }
 
-  /** The gateway's own word that one of these inputs is bad. A batch is halved to find it. */
-  void reject(List<Call> batch, Result.Failure failure) {
-    if (batch.size() == 1) {
+  /**
+   * The gateway's own word that one of these inputs is bad. A batch is halved to find it. A small
+   * site believes it, since proof would cost more probes than it has rows. Says whether it is
+   * doubted.
+   */
+  boolean reject(List<Call> batch, Result.Failure failure, long now) {
+    if (batch.size() > 1) {
+      halve(batch);
+    } else if (evidence.rowsAsked() < ROWS_OF_A_SMALL_SITE || isSplit(batch.getFirst(), failure)) {
       fail(batch.getFirst(), failure);
     } else {
-      halve(batch);
+      suspect(batch, failure, true, Duration.ZERO, now);
+      return true;
     }
+    return false;
+  }
+
+  /** Whether the asker will only try again in parts, so that no row is lost. */
+  private static boolean isSplit(Call call, Result.Failure failure) {
+    Question question = call.prompt.question();
+    return failure.reason() == Answer.Reason.INPUT_TOO_LONG
+        && (question.splits() || question.function() == ModelFunction.AGGREGATE);
   }
 
   /** A failure that may be the inputs' fault. {@code refused} if it is not one that passes. */
@@ -163,7 +182,9 @@ final class Blame {
   void fail(Call call, Result.Failure failure) {
     if (call.state == Call.State.SENT || call.state == Call.State.RESTING) {
       calls.move(call, Call.State.FAILED);
-      evidence.rowFailed(requireNonNull(call.askedIn));
+      if (!isSplit(call, failure)) {
+        evidence.rowFailed(requireNonNull(call.askedIn));
+      }
       unheard.add(new Verdict(call, failure));
       failedRows++;
       onChange.run();

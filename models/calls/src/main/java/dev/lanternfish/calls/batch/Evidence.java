@@ -63,6 +63,7 @@ final class Evidence {
   private Period current = new Period(-PERIOD);
   private Period lastValueIn = current;
   private long lastReplyStart = Long.MIN_VALUE;
+  private long rowsAsked;
   private long suspects;
 
   Period periodOf(long now) {
@@ -75,6 +76,11 @@ final class Evidence {
 
   void asked(Period period) {
     period.rowsAsked++;
+    rowsAsked++;
+  }
+
+  long rowsAsked() {
+    return rowsAsked;
   }
 
   /** The model took a request. Says whether that is news to any suspect. */

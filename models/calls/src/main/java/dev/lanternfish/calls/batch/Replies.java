@@ -73,8 +73,11 @@ final class Replies {
       }
       case Outcome.BadInput(Result.Failure failure) when mayBeOurCap(batch, failure) ->
           calls.getFirst().capHalvings++;
-      case Outcome.BadInput(Result.Failure failure) when !batch.isProbe() ->
-          blame.reject(calls, failure);
+      case Outcome.BadInput(Result.Failure failure) when !batch.isProbe() -> {
+        if (blame.reject(calls, failure, now)) {
+          monitor.refused(batch, failure.message(), "", now);
+        }
+      }
       case Outcome.TooManyInputs(int most) when calls.size() > 1 ->
           remote.refusedInputs(calls.size(), most);
       case Outcome.BadInput(Result.Failure failure) -> refused(batch, failure.message(), "", now);

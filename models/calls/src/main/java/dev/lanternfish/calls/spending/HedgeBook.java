@@ -1,21 +1,29 @@
 package dev.lanternfish.calls.spending;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Decides, for one call site across the cluster, when requests are hedged and how many. */
 final class HedgeBook {
-  private static final double TIMES_MEDIAN = 3;
+  /** A straggler is slower than all but one ordinary request in a thousand, within these bounds. */
+  private static final double DEVIATIONS = 3.1;
 
-  /** A site of so many calls can afford to hedge the few per cent that take twice the median. */
+  private static final double FEWEST_TIMES_MEDIAN = 1.3;
+  private static final double MOST_TIMES_MEDIAN = 3;
+  private static final double UNKNOWN_SPREAD = Math.log(MOST_TIMES_MEDIAN) / DEVIATIONS;
+
+  /** A site of so many calls can afford to hedge the slowest 2% of its last requests. */
   private static final long LARGE_SITE_CALLS = 10_000;
 
-  private static final double LARGE_SITE_TIMES_MEDIAN = 2;
+  private static final double LARGE_SITE_DEVIATIONS = 2;
 
   /** Below this, a pause of the JVM would look like a straggler. */
   private static final long EARLIEST_MILLIS = 500;
@@ -34,7 +42,11 @@ final class HedgeBook {
 
   private static final long LOSSES_BEFORE_JUDGING = 16;
   private static final long LOSSES_PER_WIN = 3;
-  private static final long SAMPLES_TO_TRUST = 5;
+  private static final long SAMPLES_FOR_A_MEDIAN = 5;
+  private static final long SAMPLES_FOR_A_SPREAD = 30;
+
+  /** The first answers to come are the quick ones, so a running site needs many more. */
+  private static final long SAMPLES_TO_STAND_ALONE = 1000;
 
   private final long limit;
   private final Map<Object, Long> allowedByShare = new HashMap<>();
@@ -45,30 +57,63 @@ final class HedgeBook {
     this.limit = limit;
   }
 
-  /**
-   * The geometric mean, which nodes can add up. It equals the median of log-normal latencies, and a
-   * slow tail hardly moves it.
-   */
-  static OptionalDouble medianMillis(Collection<Reports.Site> sites, OptionalDouble remembered) {
-    List<Reports.Latency> latencies = sites.stream().map(Reports.Site::latency).toList();
-    long timed = latencies.stream().mapToLong(Reports.Latency::timed).sum();
-    OptionalDouble usual =
-        remembered.isPresent()
-            ? remembered
-            : latencies.stream()
-                .mapToLong(Reports.Latency::usualMillis)
-                .filter(ms -> ms > 0)
-                .average();
-    if (timed == 0 || (timed < SAMPLES_TO_TRUST && usual.isPresent())) {
-      return usual;
+  /** What to remember of a site that has ended. */
+  static Optional<Latency> remember(Collection<Reports.Site> sites, Optional<Latency> before) {
+    SortedMap<Integer, Long> counts = counts(sites);
+    long timed = total(counts);
+    if (timed == 0 || (timed < SAMPLES_FOR_A_MEDIAN && before.isPresent())) {
+      return before;
     }
+    Latency own = Latency.of(counts);
+    double spread = before.map(Latency::spread).orElse(UNKNOWN_SPREAD);
+    return Optional.of(
+        timed < SAMPLES_FOR_A_SPREAD ? new Latency(own.medianMillis(), spread) : own);
+  }
+
+  private static OptionalDouble stragglerMillis(
+      Collection<Reports.Site> sites, Optional<Latency> remembered, double deviations) {
+    SortedMap<Integer, Long> counts = counts(sites);
+    long timed = total(counts);
+    Optional<Latency> usual = remembered.or(() -> usualAtOwners(sites));
+    if (timed == 0 && usual.isEmpty()) {
+      return OptionalDouble.empty();
+    }
+    Latency own =
+        timed < SAMPLES_FOR_A_MEDIAN && usual.isPresent() ? usual.get() : Latency.of(counts);
+    double floor =
+        timed >= SAMPLES_TO_STAND_ALONE
+            ? 0
+            : usual.map(known -> known.millisAt(deviations)).orElse(Double.MAX_VALUE);
     return OptionalDouble.of(
-        Math.expm1(latencies.stream().mapToDouble(Reports.Latency::logMillis).sum() / timed));
+        Math.clamp(
+            Math.max(floor, own.millisAt(deviations)),
+            FEWEST_TIMES_MEDIAN * own.medianMillis(),
+            MOST_TIMES_MEDIAN * own.medianMillis()));
+  }
+
+  /** A coordinator that has just taken a job over remembers nothing itself. */
+  private static Optional<Latency> usualAtOwners(Collection<Reports.Site> sites) {
+    return sites.stream()
+        .map(site -> site.times().usualMillis())
+        .filter(millis -> millis > 0)
+        .max(Comparator.naturalOrder())
+        .map(millis -> new Latency(millis, UNKNOWN_SPREAD));
+  }
+
+  private static SortedMap<Integer, Long> counts(Collection<Reports.Site> sites) {
+    SortedMap<Integer, Long> counts = new TreeMap<>();
+    sites.forEach(
+        site -> site.times().counts().forEach((step, n) -> counts.merge(step, n, Long::sum)));
+    return counts;
+  }
+
+  private static long total(Map<Integer, Long> counts) {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** {@code holder} is one owner's part in the site. */
   Reports.Hedges grant(
-      Object holder, long wanted, Collection<Reports.Site> sites, OptionalDouble remembered) {
+      Object holder, long wanted, Collection<Reports.Site> sites, Optional<Latency> remembered) {
     long calls = 0;
     long won = 0;
     long lost = 0;
@@ -87,13 +132,13 @@ final class HedgeBook {
     allowedByShare.put(holder, before + more);
     allowedInAll += more;
 
-    OptionalDouble median = medianMillis(sites, remembered);
-    if (median.isEmpty() || (allowedInAll >= lateCap && more == 0 && wanted > before)) {
+    boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < earlyCap / 4;
+    OptionalDouble after =
+        stragglerMillis(sites, remembered, ample ? LARGE_SITE_DEVIATIONS : DEVIATIONS);
+    if (after.isEmpty() || (allowedInAll >= lateCap && more == 0 && wanted > before)) {
       return new Reports.Hedges(0, before + more);
     }
-    boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < earlyCap / 4;
-    double times = ample ? LARGE_SITE_TIMES_MEDIAN : TIMES_MEDIAN;
-    long afterMillis = Math.max(EARLIEST_MILLIS, Math.round(times * median.getAsDouble()));
+    long afterMillis = Math.max(EARLIEST_MILLIS, Math.round(after.getAsDouble()));
     if (allowedInAll >= earlyCap && more == 0) {
       toldToWaitLonger.add(holder);
       afterMillis *= LATE_FACTOR;

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,21 +37,21 @@ final class Ledger {
   private final DailySpending daily;
   private final BudgetBook budget;
   private final long maxHedgesPerSite;
-  private final Map<String, Double> rememberedMedians;
+  private final Map<String, Latency> latencies;
   private final Map<Long, Heard> heard = new HashMap<>();
   private final Map<Integer, SiteBook> sites = new TreeMap<>();
   private Reports.@Nullable Failure failure;
 
-  /** {@code rememberedMedians} outlives the ledger: one row alone has no median of its own. */
+  /** {@code latencies} outlives the ledger: one row alone has no median of its own. */
   Ledger(
       StatementContext statement,
       long maxHedgesPerSite,
       DailySpending daily,
-      Map<String, Double> rememberedMedians) {
+      Map<String, Latency> latencies) {
     this.daily = daily;
     this.statement = statement;
     this.maxHedgesPerSite = maxHedgesPerSite;
-    this.rememberedMedians = rememberedMedians;
+    this.latencies = latencies;
     budget = new BudgetBook(statement, daily);
   }
 
@@ -131,8 +130,8 @@ final class Ledger {
     daily.release(statement);
     for (SiteBook book : sites.values()) {
       String kind = book.shares.values().iterator().next().kind();
-      HedgeBook.medianMillis(book.shares.values(), remembered(kind))
-          .ifPresent(median -> rememberedMedians.put(kind, median));
+      HedgeBook.remember(book.shares.values(), remembered(kind))
+          .ifPresent(latency -> latencies.put(kind, latency));
     }
   }
 
@@ -140,8 +139,7 @@ final class Ledger {
     return sites.computeIfAbsent(site.id(), _ -> new SiteBook());
   }
 
-  private OptionalDouble remembered(String kind) {
-    Double median = rememberedMedians.get(kind);
-    return median == null ? OptionalDouble.empty() : OptionalDouble.of(median);
+  private Optional<Latency> remembered(String kind) {
+    return Optional.ofNullable(latencies.get(kind));
   }
 }

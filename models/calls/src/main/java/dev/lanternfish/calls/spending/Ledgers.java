@@ -23,8 +23,8 @@ public final class Ledgers {
   private final Membership membership;
   private final LongSupplier clock;
   private final Map<String, Ledger> open = new HashMap<>();
-  private final Map<String, Double> rememberedMedians =
-      CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Double>build().asMap();
+  private final Map<String, Latency> latencies =
+      CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Latency>build().asMap();
   private DailySpending daily = DailySpending.UNTRACKED;
 
   public Ledgers(Rpc rpc, Membership membership, LongSupplier clock) {
@@ -39,7 +39,7 @@ public final class Ledgers {
   }
 
   public synchronized Open open(StatementContext statement, long maxHedgesPerSite) {
-    Ledger ledger = new Ledger(statement, maxHedgesPerSite, daily, rememberedMedians);
+    Ledger ledger = new Ledger(statement, maxHedgesPerSite, daily, latencies);
     open.put(statement.id(), ledger);
     return new Open(statement.id(), ledger);
   }

@@ -33,7 +33,7 @@ record Reports(long sequence, List<Report> reports) {
       String model,
       String function,
       CallStats stats,
-      Latency latency,
+      Times times,
       Races races,
       Health health) {
     /** Under which latencies are remembered. */
@@ -43,10 +43,10 @@ record Reports(long sequence, List<Report> reports) {
   }
 
   /**
-   * @param logMillis the sum of the logarithms of {@code timed} latencies
+   * @param counts of answers, by {@link Latency#stepOf}
    * @param usualMillis what the node remembers from other statements, or 0
    */
-  record Latency(long timed, double logMillis, long usualMillis) {}
+  record Times(Map<Integer, Long> counts, long usualMillis) {}
 
   /** Counts of hedges. */
   record Races(long wanted, long won, long lost) {}

@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -28,8 +31,7 @@ public final class Tally {
   private long outputTokens;
   private double cost;
   private int packsCutTo;
-  private long timed;
-  private double logMillis;
+  private long[] answersByLatency = {};
   private long usualMillis;
   private long hedgesDue;
   private long hedgesWon;
@@ -56,8 +58,11 @@ public final class Tally {
   }
 
   public void took(long nanos) {
-    timed++;
-    logMillis += Math.log1p(nanos / 1e6);
+    int step = Latency.stepOf(nanos);
+    if (step >= answersByLatency.length) {
+      answersByLatency = Arrays.copyOf(answersByLatency, step + 1);
+    }
+    answersByLatency[step]++;
   }
 
   /** What the question took for earlier statements here, for a site that has timed nothing. */
@@ -132,6 +137,12 @@ public final class Tally {
   }
 
   Reports.Site report() {
+    Map<Integer, Long> latencies = new HashMap<>();
+    for (int step = 0; step < answersByLatency.length; step++) {
+      if (answersByLatency[step] > 0) {
+        latencies.put(step, answersByLatency[step]);
+      }
+    }
     CallStats stats =
         new CallStats(
             calls,
@@ -148,7 +159,7 @@ public final class Tally {
         site.model().name(),
         site.function().sqlName(),
         stats,
-        new Reports.Latency(timed, logMillis, usualMillis),
+        new Reports.Times(latencies, usualMillis),
         new Reports.Races(hedges + hedgesDue, hedgesWon, hedgesLost),
         health.get());
   }

@@ -4,6 +4,7 @@ import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
@@ -28,6 +29,7 @@ class BlameTest extends Simulated {
     "401, 0.5, 0.3",
     "403, 0.9, 3",
     "404, 0.2, 0.3",
+    "413, 0.5, 0.3",
     "503, 0.75, 0.3",
     "0, 0.05, 3"
   })
@@ -73,7 +75,7 @@ class BlameTest extends Simulated {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {400, 401, 402, 403, 404})
+  @ValueSource(ints = {400, 401, 402, 403, 404, 413})
   void refusalsOfEverythingInMidJobFailItAndBlameNoRow(int status) {
     Run job = world.job(rows("row", 10_000)).start();
     world.time.run(2);
@@ -200,6 +202,18 @@ class BlameTest extends Simulated {
 
     world.job(rows("row", 10)).finish().assertRight();
     world.job(rows("REFUSED", 500)).finish().assertRight();
+  }
+
+  @Test
+  void chunksThatAreTooLongAreSplitHoweverManyTheyAre() {
+    gateway.mostBytes = 8000;
+    Run group = world.job(List.of("row")).start();
+    var site = new CallSite(1, ModelFunction.AGGREGATE, group.site(0).model());
+
+    var whole = group.caller.ask(site, List.of(rows("x".repeat(1000), 5000), "Sum up."), 0);
+    group.awaits(whole).finish().assertRight();
+
+    assertThat(whole.join()).isInstanceOf(Answer.Value.class);
   }
 
   @Test

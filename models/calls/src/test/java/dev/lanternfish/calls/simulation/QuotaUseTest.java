@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +140,25 @@ class QuotaUseTest extends Simulated {
     assertThat(40_000 / job.seconds).isGreaterThan(1300);
     assertThat(gateway.mostOpen).isLessThanOrEqualTo(512);
     assertThat(job.stats().hedges()).isLessThan(40_000 / 50);
+  }
+
+  @Test
+  void steadyAnswersAreHedgedSoonAfterTheLastOrdinaryOne() {
+    gateway.medianSeconds = 3;
+    gateway.spread = 0.12;
+    gateway.tailShare = 0.02;
+    world.job(rows("earlier", 200)).finish();
+
+    List<Run> queries =
+        IntStream.range(0, 21)
+            .mapToObj(
+                i -> world.query(rows("query " + i, 100)).with(run -> run.hedging = true).finish())
+            .toList();
+
+    assertThat(queries.stream().map(query -> query.seconds).sorted().toList().get(10))
+        .isLessThan(8.5);
+    assertThat(queries.stream().mapToLong(query -> query.stats().hedges()).sum())
+        .isLessThan(21 * 4);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.spending.Ledgers;
@@ -63,6 +64,7 @@ final class Run {
   private StatementLeases.Grant grant;
   private Model model;
   private double startedAt;
+  private CompletableFuture<?> extra = completedFuture(null);
   private boolean ending;
   private boolean settled;
 
@@ -161,6 +163,13 @@ final class Run {
         });
   }
 
+  /** Keeps it going until a call that the test made has ended too. */
+  Run awaits(CompletableFuture<Answer> call) {
+    extra = call;
+    call.whenComplete((_, _) -> world.time.after(0, this::askMore));
+    return this;
+  }
+
   void cancel() {
     end(new CancellationException());
   }
@@ -178,7 +187,7 @@ final class Run {
       asked.whenComplete(
           (answer, failure) -> world.time.after(0, () -> took(text, answer, failure)));
     }
-    if (answered == texts.size()) {
+    if (answered == texts.size() && extra.isDone()) {
       end(null);
     }
   }

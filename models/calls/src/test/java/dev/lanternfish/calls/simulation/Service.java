@@ -72,6 +72,7 @@ final class Service {
   final List<Arrival> arrivals = new ArrayList<>();
   final Set<String> staleWorkers = new HashSet<>();
   double medianSeconds = 0.3;
+  double spread = 0.35;
   double tailShare;
   double failShare;
   int failStatus = 500;
@@ -79,6 +80,7 @@ final class Service {
   boolean unreachable;
   boolean cutsEveryAnswer;
   int mostInputs = Integer.MAX_VALUE;
+  int mostBytes = Integer.MAX_VALUE;
   int dimensions = 4;
   String servedBy = "quill-1";
   double tokensPerByte = 0.25;
@@ -123,7 +125,9 @@ final class Service {
       return failStatus;
     }
     for (String text : arrival.texts) {
-      if (text.startsWith("HTTP")) {
+      if (text.length() > mostBytes) {
+        return 413;
+      } else if (text.startsWith("HTTP")) {
         return Integer.parseInt(text.substring(4, 7));
       } else if (text.startsWith("LONG") || text.startsWith("HANGUP")) {
         return text.startsWith("LONG") ? 413 : HANG_UP;
@@ -206,7 +210,7 @@ final class Service {
     return Timeline.nanos(
         time.random.nextDouble() < tailShare
             ? time.random.nextDouble(20, 40)
-            : medianSeconds * Math.exp(0.35 * time.random.nextGaussian()));
+            : medianSeconds * Math.exp(spread * time.random.nextGaussian()));
   }
 
   /** One worker's requests share a connection, but for those that are sent alone. */

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.CallStats;
 import java.util.List;
-import java.util.OptionalDouble;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HedgeBookTest {
@@ -18,8 +22,11 @@ class HedgeBookTest {
 
   @Test
   void pastThatShareOnlyMuchOlderRequestsAreHedgedAndThenNone() {
-    assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(900, 28));
-    assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(2700, 28));
+    Reports.Hedges early = grant(1, 100, site(1000, 0, 0));
+    assertThat(early.allowed()).isEqualTo(28);
+    assertThat(early.afterMillis()).isBetween(850L, 950L);
+    assertThat(grant(1, 100, site(1000, 0, 0)))
+        .isEqualTo(new Reports.Hedges(3 * early.afterMillis(), 28));
     assertThat(grant(1, 100, site(1000, 0, 0)).allowed()).isEqualTo(56);
     assertThat(grant(1, 100, site(1000, 0, 0))).isEqualTo(new Reports.Hedges(0, 56));
   }
@@ -32,29 +39,56 @@ class HedgeBookTest {
 
   @Test
   void aLargeSiteHedgesSoonerAndKeepsASmallShareWhileItLoses() {
-    assertThat(grant(1, 5, site(100_000, 0, 0))).isEqualTo(new Reports.Hedges(600, 5));
+    assertThat(grant(1, 5, site(100_000, 0, 0, 0.35)).afterMillis()).isBetween(580L, 640L);
     assertThat(grant(1, 1000, site(100_000, 10, 40)).allowed()).isEqualTo(250);
+  }
+
+  @Test
+  void steadyLatenciesAreHedgedSoonerButNotOnTheFirstAnswersAlone() {
+    assertThat(grant(1, 0, site(2000, 0, 0, 0.2)).afterMillis()).isBetween(520L, 620L);
+
+    List<Reports.Site> young = List.of(site(50, 0, 0, 0.05));
+    assertThat(book.grant(1, 0, young, Optional.empty()).afterMillis()).isBetween(850L, 950L);
+    Optional<Latency> remembered =
+        HedgeBook.remember(List.of(site(2000, 0, 0, 0.2)), Optional.empty());
+    assertThat(book.grant(1, 0, young, remembered).afterMillis()).isBetween(520L, 620L);
   }
 
   @Test
   void aSiteWithNoAnswerYetUsesTheRememberedMedianOrIsNotHedged() {
     List<Reports.Site> fresh = List.of(site(0, 0, 0));
-    assertThat(book.grant(1, 0, fresh, OptionalDouble.empty()).afterMillis()).isZero();
-    assertThat(book.grant(1, 0, fresh, OptionalDouble.of(1000)).afterMillis()).isEqualTo(3000);
+    assertThat(book.grant(1, 0, fresh, Optional.empty()).afterMillis()).isZero();
+    assertThat(book.grant(1, 0, fresh, Optional.of(new Latency(1000, 1))).afterMillis())
+        .isEqualTo(3000);
   }
 
   private Reports.Hedges grant(long account, long wanted, Reports.Site site) {
-    return book.grant(account, wanted, List.of(site), OptionalDouble.empty());
+    return book.grant(account, wanted, List.of(site), Optional.empty());
+  }
+
+  /** Log-normal around 300 ms, with 1% that take 30 s. */
+  private static Map<Integer, Long> times(long calls, double spread) {
+    Random random = new Random(1);
+    return LongStream.range(0, calls)
+        .mapToDouble(i -> i % 100 == 99 ? 30e9 : 300e6 * Math.exp(spread * random.nextGaussian()))
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                nanos -> Latency.stepOf(nanos.longValue()), Collectors.counting()));
   }
 
   private static Reports.Site site(long calls, long won, long lost) {
+    return site(calls, won, lost, 0.5);
+  }
+
+  private static Reports.Site site(long calls, long won, long lost, double spread) {
     CallStats stats = new CallStats(calls, 0, 0, 0, 0, 0, 0, 0);
     return new Reports.Site(
         0,
         "small",
         "ai_filter",
         stats,
-        new Reports.Latency(calls, calls * Math.log1p(300), 0),
+        new Reports.Times(times(calls, spread), 0),
         new Reports.Races(0, won, lost),
         Health.IDLE);
   }
