@@ -5,7 +5,7 @@
 The plan was snapshot isolation, which an immutable catalog gives for nothing. But psycopg opens a transaction before
 its first statement and keeps it open. Under snapshot isolation such a client would not see a write that was acknowledged
 before its read began, nor the table of a job that it had just waited for. So each statement moves its transaction onto
-the newest catalog by running the staged steps again, the same way that a commit does. `REPEATABLE READ` skips the move.
+the newest catalog the same way that a commit does ([commit checks](commit-checks.md)). `REPEATABLE READ` skips the move.
 `SERIALIZABLE` is refused, since nothing tracks reads.
 
 ## Blocking sockets on virtual threads
