@@ -15,7 +15,6 @@ DELETE FROM nothing RETURNING n
 INSERT INTO nothing SELECT 1 WHERE false ON CONFLICT DO NOTHING
 CREATE INDEX ON nothing (n)
 CREATE TABLE keyed (n integer PRIMARY KEY)
-CREATE MATERIALIZED VIEW kept AS SELECT 1
 SELECT to_tsvector('a')
 SELECT substr('ab'::bytea, 1)
 SELECT count(*) FROM pg_stat_activity

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler;
 
+import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import java.util.Optional;
 
@@ -16,6 +17,11 @@ public interface Submitter {
   /** The share of a plan's answers that may become NULL. */
   default double maxFailureRate() {
     return 1;
+  }
+
+  /** Asked only of one that has {@link #pieces}. */
+  default Optional<CarryOver> carryOver() {
+    return Optional.empty();
   }
 
   /** Where a job records its finished pieces. */

@@ -19,6 +19,7 @@ import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
+import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.net.Rpc;
@@ -242,6 +243,10 @@ public final class Coordinator implements Backend, AutoCloseable {
       services.catalog().commit(forget::changeOf);
       services.usage().expire();
       jobs.deleteUnusedFiles();
+      Instant now = Instant.now();
+      new ViewFiles(services)
+          .collect(
+              now, JobOwners.oldestUnfinished(new Draft(services.catalog().cached())).orElse(now));
       new ProxyStore(services.storage().store()).collect(services.catalog());
     }
     // On every coordinator, since it also renews the pin on what its own statements read.

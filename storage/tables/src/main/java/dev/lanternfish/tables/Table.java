@@ -103,6 +103,11 @@ public final class Table {
         .toList();
   }
 
+  /** As {@link #files} would name it. */
+  public String locationOf(WrittenFile file) {
+    return TableEditor.dataFile(metadata, file).location();
+  }
+
   /** Whether this is the same table as an earlier one, and starts with the same columns. */
   boolean continues(Table earlier) {
     return id().equals(earlier.id())

@@ -1,7 +1,17 @@
 package dev.lanternfish.scheduler.piece;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.tables.Split;
+import dev.lanternfish.tables.WrittenFile;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Map;
 
@@ -23,4 +33,22 @@ public record Piece(
     List<Long> rowsByNode,
     long writtenRows,
     long answers,
-    Map<Answer.Reason, Long> failedRows) {}
+    Map<Answer.Reason, Long> failedRows) {
+  /** As a later statement keeps it, whose plan has not touched its rows. */
+  public Piece carriedOver() {
+    return new Piece(
+        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows);
+  }
+
+  /** Those of a piece that ends in a TableWrite. */
+  public List<WrittenFile> writtenFiles() {
+    List<SqlType> types = TableWrite.COLUMNS.stream().map(Column::type).toList();
+    return pages.stream()
+        .flatMap(page -> Values.rows(types, PageCodec.decode(Slices.wrappedBuffer(page))).stream())
+        .map(
+            row ->
+                new WrittenFile(
+                    (Long) requireNonNull(row.get(0)), (Slice) requireNonNull(row.get(1))))
+        .toList();
+  }
+}

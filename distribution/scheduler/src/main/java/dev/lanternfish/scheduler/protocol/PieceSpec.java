@@ -28,6 +28,10 @@ public record PieceSpec(
    * @param splits null if the piece is to ask for them one by one
    */
   public record Input(@Nullable List<Split> splits, int firstBucket, int lastBucket) {
+    public boolean isShared() {
+      return splits != null && lastBucket == Integer.MAX_VALUE;
+    }
+
     public static Input allBucketsOf(@Nullable List<Split> splits) {
       return new Input(splits, 0, Integer.MAX_VALUE);
     }

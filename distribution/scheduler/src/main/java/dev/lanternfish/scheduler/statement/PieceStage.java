@@ -205,8 +205,11 @@ final class PieceStage {
     boolean nearEnd =
         2L * lanes() * piece.rows() >= coverage.waitingRows()
             && request.readRows() >= LEAST_PIECE_SECONDS * breadth.rowsPerSecond() / lanes();
+    // Another driver is still reading the last unit.
+    long expectedRows =
+        request.readRows() + request.readRows() / Math.max(1, piece.units.size() - 1);
     return nearEnd
-        || request.readRows() >= SplitRequest.PIECE_ROWS
+        || expectedRows >= SplitRequest.PIECE_ROWS
         || request.readBytes() >= SplitRequest.PIECE_BYTES
         || age.compareTo(LONGEST_READING) > 0;
   }

@@ -23,7 +23,9 @@ import dev.lanternfish.plan.Window;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Lineage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.scheduler.piece.Unit;
@@ -36,6 +38,7 @@ import dev.lanternfish.tables.Split;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -86,6 +89,10 @@ final class StagedStatement implements Execution {
   private @Nullable Recorder recorder;
   private volatile @Nullable Iterator<byte[]> result;
   private int buckets;
+
+  /** An earlier statement's, for the stage that writes. */
+  private List<Piece> carried = List.of();
+
   private Reserve reserve = Reserve.NONE;
   private long lastServedNanos = System.nanoTime();
   private @Nullable String storeFailure;
@@ -170,6 +177,18 @@ final class StagedStatement implements Execution {
     buckets =
         Integer.highestOneBit(
             Math.clamp(statement.splitRows() / BUCKET_ROWS, LEAST_BUCKETS, MOST_BUCKETS));
+    Optional<CarryOver> carryOver = submitter.carryOver();
+    Optional<String> lineage =
+        carryOver.flatMap(
+            _ ->
+                Lineage.of(
+                    statement.plan,
+                    statement.node.storage()::splits,
+                    statement.context.timeZone()));
+    lineage.ifPresent(
+        key ->
+            carried =
+                carryOver.orElseThrow().earlier(key).stream().map(Piece::carriedOver).toList());
     Recorder started = log == null ? null : new Recorder(log, statement, news::release);
     synchronized (this) {
       recorder = started;
@@ -183,13 +202,13 @@ final class StagedStatement implements Execution {
     }
     failures.checkAtEnd(tally());
     close();
-    synchronized (this) {
-      return lastFragments.stream()
-          .flatMap(id -> stage(id).coverage.finished().stream())
-          .flatMap(piece -> piece.pages().stream())
-          .toList()
-          .iterator();
-    }
+    List<Piece> pieces = lastPieces();
+    lineage.ifPresent(key -> carryOver.orElseThrow().finished(key, pieces));
+    return pieces.stream().flatMap(piece -> piece.pages().stream()).iterator();
+  }
+
+  private synchronized List<Piece> lastPieces() {
+    return lastFragments.stream().flatMap(id -> stage(id).coverage.finished().stream()).toList();
   }
 
   /** Starts the stages and pieces that can start, and says whether all is done. */
@@ -228,10 +247,9 @@ final class StagedStatement implements Execution {
 
   private PieceStage newStage(Fragment fragment) {
     StageInput input = new StageInput(statement, fragment, id -> stage(id).files(), buckets);
-    Coverage coverage =
-        log == null
-            ? new Coverage(input.units, List.of(), 0)
-            : new Coverage(input.units, log.pieces(input.key), log.dealt(input.key));
+    List<Piece> earlier = new ArrayList<>(log == null ? List.of() : log.pieces(input.key));
+    earlier.addAll(lastFragments.contains(fragment.id()) ? carried : List.of());
+    Coverage coverage = new Coverage(input.units, earlier, log == null ? 0 : log.dealt(input.key));
     if (!coverage.finished().isEmpty()) {
       LOG.info(
           "query {}: fragment {} keeps {} pieces, with {} of {} rows",

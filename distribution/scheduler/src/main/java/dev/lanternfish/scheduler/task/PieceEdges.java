@@ -91,7 +91,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
       beforeCalls = node;
       readAhead.expectWriters(rows.drivers());
       planner.end(rows.then(_ -> new ExchangeSink.ToAll(List.of(readAhead))));
-      return Optional.of(new Pipeline(1).then(_ -> new ExchangeSource(readAhead)));
+      return Optional.of(new Pipeline(1).then(_ -> new ExchangeSource(readAhead)).alreadyCounted());
     }
     if (node instanceof TableWrite write && piece.readsAhead()) {
       return Optional.of(writeBehind(write, planner));
@@ -126,7 +126,9 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
         splits,
         split -> new StagedReader(site.node().storage().store(), split, input),
         transform,
-        node);
+        node,
+        // What every piece reads is no part of the progress.
+        input.isShared() ? new LongAdder() : edges.scannedRows);
   }
 
   private Pipeline writeBehind(TableWrite write, TaskPlanner planner) {

@@ -77,7 +77,8 @@ final class TaskEdges implements OperatorPlanner {
               this::nextSplit,
               split -> site.node().storage().open(scan, split),
               transform,
-              node));
+              node,
+              scannedRows));
     }
     return Optional.ofNullable(
         switch (node) {
@@ -111,7 +112,8 @@ final class TaskEdges implements OperatorPlanner {
       Supplier<CompletableFuture<TaskMethods.NextSplit>> splits,
       Function<Split, PageSource> open,
       Transform transform,
-      PlanNode node) {
+      PlanNode node,
+      LongAdder readRows) {
     boolean keyed = RowKeys.areWanted(spec.fragment(), node);
     return new Pipeline(drivers)
         .then(
@@ -123,7 +125,7 @@ final class TaskEdges implements OperatorPlanner {
                     open,
                     transform.compile(context.statement()),
                     keyed ? new RowKeys(spec.fragment().id()) : null,
-                    scannedRows));
+                    readRows));
   }
 
   private Pipeline coordinatorRows(Scan scan) {

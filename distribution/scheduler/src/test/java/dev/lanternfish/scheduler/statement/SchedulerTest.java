@@ -124,6 +124,10 @@ class SchedulerTest {
   }
 
   private Execution start(PlanNode onWorkers, UnaryOperator<PlanNode> onCoordinator) {
+    return start(onWorkers, onCoordinator, false);
+  }
+
+  private Execution start(PlanNode onWorkers, UnaryOperator<PlanNode> onCoordinator, boolean job) {
     PlanNode root = onCoordinator.apply(new RemoteSource(List.of(0), onWorkers.types(), List.of()));
     return scheduler.start(
         new DistributedPlan(
@@ -137,7 +141,7 @@ class SchedulerTest {
             UUID.randomUUID().toString(),
             "coordinator",
             "ana",
-            false,
+            job,
             Instant.EPOCH,
             ZoneOffset.UTC,
             ModelSettings.DEFAULT),
@@ -255,6 +259,28 @@ class SchedulerTest {
       addWorker().beforeDataFile = SchedulerTest::cutOff;
     }
     assertThatThrownBy(startCopy()::join).cause().hasMessage("the store is silent");
+  }
+
+  @Test
+  void aJobWaitsForAStoreThatIsDownOrFullAndSaysSo() {
+    TestNode worker = addWorker();
+    TableWrite write = new TableWrite(numbers, create(COPY).writeTarget());
+    worker.beforeDataFile = SchedulerTest::cutOff;
+    Execution job = start(write, root -> root, true);
+    CompletableFuture<List<List<Object>>> files = read(job, write.types());
+    eventually()
+        .until(() -> job.stats().waitingFor().orElse("").equals("the store: the store is silent"));
+
+    // More often than any other failure may strike the same rows.
+    AtomicInteger refusals = new AtomicInteger();
+    worker.beforeDataFile =
+        () -> {
+          if (refusals.incrementAndGet() <= 11) {
+            throw StoreException.refused(SqlState.DISK_FULL, "full", null);
+          }
+        };
+
+    assertCopied(files);
   }
 
   @Test

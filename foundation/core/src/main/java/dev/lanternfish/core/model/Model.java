@@ -123,6 +123,27 @@ public record Model(
         origin);
   }
 
+  public Model withCache(long generation, Duration ttl) {
+    return new Model(
+        name,
+        gateway,
+        fallback,
+        kind,
+        remoteName,
+        prices,
+        temperature,
+        parameters,
+        maxOutputTokens,
+        packRows,
+        structuredOutput,
+        systemMessage,
+        reuseAnswers,
+        sharing,
+        ttl,
+        generation,
+        origin);
+  }
+
   public double inputPrice() {
     return prices.input();
   }

@@ -14,9 +14,11 @@ public final class Pipeline {
   /**
    * One link of the chain.
    *
-   * @param node the position in its fragment of the plan node whose output this is, or -1
+   * @param node the position in its fragment of the plan node whose output this is, or negative
    */
   public record Step(long minimumBytes, Function<OperatorContext, Operator> create, int node) {}
+
+  private static final int ALREADY_COUNTED = -2;
 
   private final int drivers;
   private final List<Step> steps = new ArrayList<>();
@@ -52,9 +54,15 @@ public final class Pipeline {
     return drivers * steps.stream().mapToLong(Step::minimumBytes).sum();
   }
 
+  /** Says that the last operator only passes on rows that have been counted for their node. */
+  public Pipeline alreadyCounted() {
+    countAs(ALREADY_COUNTED);
+    return this;
+  }
+
   void countAs(int node) {
     Step last = steps.getLast();
-    if (last.node() >= 0) {
+    if (last.node() != -1) {
       return;
     }
     steps.set(steps.size() - 1, new Step(last.minimumBytes(), last.create(), node));

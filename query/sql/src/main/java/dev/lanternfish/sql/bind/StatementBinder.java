@@ -87,6 +87,8 @@ public final class StatementBinder {
     return switch (statement) {
       case DataStatement.Query query -> rows(QueryBinder.typed(query.tree(), scope), environment);
       case DataStatement.CreateTableAs create -> rows(tableRows(create, scope), environment);
+      case DataStatement.Materializing _ ->
+          throw SqlException.unsupported("parameters for a materialized view");
       case DataStatement.Insert insert -> InsertBinder.bind(insert.tree(), scope);
       case DataStatement.Update update -> UpdateBinder.update(update.tree(), scope);
       case DataStatement.Delete delete -> UpdateBinder.delete(delete.tree(), scope);

@@ -118,16 +118,22 @@ final class SchemaParser {
     return options;
   }
 
+  private static String[] words(String verb, RelationKind kind) {
+    return (verb + " " + kind).toLowerCase(Locale.ROOT).split(" ", -1);
+  }
+
   private Optional<Statement> dropOrAlter() {
-    RelationKind kind = tokens.peek(1).is("view") ? RelationKind.VIEW : RelationKind.TABLE;
-    String object = kind.name().toLowerCase(Locale.ROOT);
-    if (tokens.accept("drop", object)) {
+    RelationKind kind =
+        tokens.peek(1).is("materialized")
+            ? RelationKind.MATERIALIZED_VIEW
+            : tokens.peek(1).is("view") ? RelationKind.VIEW : RelationKind.TABLE;
+    if (tokens.accept(words("drop", kind))) {
       boolean ifExists = tokens.accept("if", "exists");
       return Optional.of(
           new SchemaStatement.DropRelations(
               kind, tokens.list(tokens::qualifiedName), ifExists, cascade()));
     }
-    if (tokens.accept("alter", object)) {
+    if (tokens.accept(words("alter", kind))) {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return Optional.of(
@@ -158,7 +164,7 @@ final class SchemaParser {
       } while (tokens.at("."));
       column = parts.get(0);
       relation = new QualifiedName(parts.size() > 2 ? parts.get(2) : null, parts.get(1));
-    } else if (tokens.acceptAny("table", "view")) {
+    } else if (tokens.acceptAny("table", "view") || tokens.accept("materialized", "view")) {
       relation = tokens.qualifiedName();
     } else {
       throw SqlException.unsupported("COMMENT ON " + tokens.label().toUpperCase(Locale.ROOT));

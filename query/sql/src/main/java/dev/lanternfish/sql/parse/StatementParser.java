@@ -27,13 +27,13 @@ public final class StatementParser {
       Keywords.words(
           """
           call checkpoint cluster do execute import listen load lock notify prepare
-          refresh reindex security
+          reindex security
           """);
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.words(
           """
           aggregate cast collation database default domain extension foreign function index
-          materialized operator owned policy procedure publication recursive rule sequence server
+          operator owned policy procedure publication recursive rule sequence server
           statistics subscription system tablespace trigger type unique
           """);
 
@@ -118,6 +118,7 @@ public final class StatementParser {
         .or(() -> new TransactionParser(tokens).statement())
         .or(() -> new SessionParser(tokens, this::query).statement())
         .or(() -> new CopyParser(tokens, this::query).statement())
+        .or(() -> new MaterializedViewParser(tokens, this::query).statement())
         .or(this::job)
         .or(this::explain)
         .or(schemas::statement)
@@ -183,6 +184,10 @@ public final class StatementParser {
   }
 
   private DataStatement dataOrCreateTableAs(String after) {
+    Optional<DataStatement> view = new MaterializedViewParser(tokens, this::query).statement();
+    if (view.isPresent()) {
+      return view.get();
+    }
     if (!tokens.at("create")) {
       return data();
     }
@@ -190,7 +195,8 @@ public final class StatementParser {
       return create;
     }
     throw new SqlException(
-        SqlState.SYNTAX_ERROR, after + " takes no CREATE statement but CREATE TABLE AS");
+        SqlState.SYNTAX_ERROR,
+        after + " takes no CREATE statement but CREATE TABLE AS and CREATE MATERIALIZED VIEW");
   }
 
   private Optional<Statement> job() {
@@ -202,7 +208,7 @@ public final class StatementParser {
       if (statement instanceof DataStatement.Query) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR,
-            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE or MERGE");
+            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE or REFRESH");
       }
       return Optional.of(new JobStatement.SubmitJob(name, schedule, statement));
     }

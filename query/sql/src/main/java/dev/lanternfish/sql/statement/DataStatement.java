@@ -32,4 +32,21 @@ public sealed interface DataStatement extends Statement {
       Query query,
       boolean withData)
       implements DataStatement {}
+
+  /** A statement that fills a materialized view. */
+  sealed interface Materializing extends DataStatement {
+    boolean withData();
+  }
+
+  record CreateMaterializedView(
+      String sql,
+      QualifiedName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      Map<String, String> options,
+      Query query,
+      boolean withData)
+      implements Materializing {}
+
+  record Refresh(String sql, QualifiedName name, boolean withData) implements Materializing {}
 }

@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SchemaStatement extends Statement {
   enum RelationKind {
     TABLE,
-    VIEW
+    VIEW,
+    MATERIALIZED_VIEW;
+
+    @Override
+    public String toString() {
+      return name().replace('_', ' ');
+    }
   }
 
   record CreateTable(

@@ -11,6 +11,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,19 @@ public record RelationEntry(
   public sealed interface Body {}
 
   /** An Iceberg table in our store, whose columns and files the tables module keeps. */
-  public record Stored() implements Body {}
+  public record Stored(@Nullable Materialized view) implements Body {}
+
+  /**
+   * What makes a stored table a materialized view.
+   *
+   * @param answers the generation, of any model, that has its answers
+   * @param pieces the store's key for those of its last refresh
+   */
+  public record Materialized(View query, long answers, @Nullable String pieces) {
+    public Materialized withPieces(String key) {
+      return new Materialized(query, answers, key);
+    }
+  }
 
   /**
    * An Iceberg table that another engine writes.
@@ -82,7 +95,34 @@ public record RelationEntry(
   }
 
   public String kind() {
+    if (materialized().isPresent()) {
+      return "materialized view";
+    }
     return body instanceof View ? "view" : "table";
+  }
+
+  public Optional<Materialized> materialized() {
+    return Optional.ofNullable(body instanceof Stored stored ? stored.view() : null);
+  }
+
+  /** That of a view of either kind. */
+  public Optional<View> query() {
+    return body instanceof View view ? Optional.of(view) : materialized().map(Materialized::query);
+  }
+
+  public RelationEntry withQuery(View query) {
+    return withBody(
+        materialized()
+            .<Body>map(view -> new Stored(new Materialized(query, view.answers(), view.pieces())))
+            .orElse(query));
+  }
+
+  /** Only a refresh changes the rows and columns of a materialized view. */
+  public void refuseIfMaterialized() {
+    if (materialized().isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"" + name + "\"");
+    }
   }
 
   public boolean temporary() {
@@ -90,13 +130,13 @@ public record RelationEntry(
   }
 
   public boolean dependsOn(QualifiedName relation) {
-    return body instanceof View view
+    return query().orElse(null) instanceof View view
         && view.dependencies().stream().anyMatch(used -> used.target().equals(relation));
   }
 
   /** Whether this is a view that uses the column now at a position of a table in our store. */
   public boolean dependsOn(QualifiedName table, int position) {
-    return body instanceof View view
+    return query().orElse(null) instanceof View view
         && view.dependencies().stream()
             .anyMatch(used -> used.target().equals(table) && used.uses(position));
   }

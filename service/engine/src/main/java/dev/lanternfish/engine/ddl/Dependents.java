@@ -46,7 +46,7 @@ final class Dependents {
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(
             entry ->
-                entry.body() instanceof RelationEntry.View view
+                entry.query().orElse(null) instanceof RelationEntry.View view
                     && argument.matcher(view.sql()).find())
         .toList();
   }
@@ -63,8 +63,8 @@ final class Dependents {
   static void update(Draft catalog, RelationEntry relation, UnaryOperator<Dependency> change) {
     QualifiedName name = relation.qualifiedName();
     for (RelationEntry other : catalog.list(Keyspace.RELATIONS)) {
-      if (other.dependsOn(name) && other.body() instanceof RelationEntry.View view) {
-        catalog.put(Keyspace.RELATIONS, other.key(), other.withBody(view.following(name, change)));
+      if (other.dependsOn(name) && other.query().orElse(null) instanceof RelationEntry.View view) {
+        catalog.put(Keyspace.RELATIONS, other.key(), other.withQuery(view.following(name, change)));
       }
     }
   }

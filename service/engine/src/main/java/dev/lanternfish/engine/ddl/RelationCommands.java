@@ -77,12 +77,20 @@ public final class RelationCommands {
 
   public Table createStored(
       QualifiedName name, List<ColumnDefinition> columns, Map<String, String> options) {
+    return createStored(name, new RelationEntry.Stored(null), columns, options);
+  }
+
+  public Table createStored(
+      QualifiedName name,
+      RelationEntry.Stored body,
+      List<ColumnDefinition> columns,
+      Map<String, String> options) {
     requireDistinct(columns.stream().map(ColumnDefinition::name).toList());
     return scope
         .transaction()
         .changeTables()
         .create(
-            register(name, new RelationEntry.Stored()).tableName(),
+            register(name, body).tableName(),
             columns.stream().map(TableAlterations::stored).toList(),
             options);
   }
@@ -189,6 +197,7 @@ public final class RelationCommands {
 
   void truncate(SchemaStatement.Truncate truncate) {
     for (QualifiedName name : truncate.names()) {
+      scope.names().require(name).refuseIfMaterialized();
       TableName table = scope.names().require(name).tableName();
       scope.transaction().changeTables().truncate(table);
     }
@@ -216,10 +225,11 @@ public final class RelationCommands {
   }
 
   static void requireKind(RelationEntry relation, RelationKind kind) {
-    if (!relation.kind().equalsIgnoreCase(kind.name())) {
+    if (!relation.kind().equalsIgnoreCase(kind.toString())) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          "\"%s\" is not a %s".formatted(relation.name(), kind.name().toLowerCase(Locale.ROOT)));
+          "\"%s\" is not a %s"
+              .formatted(relation.name(), kind.toString().toLowerCase(Locale.ROOT)));
     }
   }
 

@@ -88,8 +88,8 @@ public final class SchemaCommands {
         .ifPresent(
             relation -> {
               // As in PostgreSQL, ALTER TABLE may name a view too.
-              if (alter.kind() == RelationKind.VIEW) {
-                RelationCommands.requireKind(relation, RelationKind.VIEW);
+              if (alter.kind() != RelationKind.TABLE) {
+                RelationCommands.requireKind(relation, alter.kind());
               }
               new TableAlterations(scope, relation).applyAll(alter.alterations());
             });

@@ -238,6 +238,7 @@ public final class TableAlterations {
   }
 
   private Table table() {
+    relation.refuseIfMaterialized();
     return scope.transaction().table(relation);
   }
 

@@ -9,6 +9,7 @@ import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
@@ -19,32 +20,39 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Creates and replaces views. */
-final class ViewCommands {
+public final class ViewCommands {
   private final Scope scope;
 
-  ViewCommands(Scope scope) {
+  public ViewCommands(Scope scope) {
     this.scope = scope;
   }
 
-  void create(SchemaStatement.CreateView create) {
+  /** Binds a query, and makes the transaction rely on what it reads. */
+  public RelationEntry.View define(DataStatement.Query query, List<String> columnNames) {
     var catalog = new StatementCatalog(scope);
-    var bound =
-        (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(create.query(), List.of());
+    var bound = (BoundStatement.Rows) new Queries(scope).binder(catalog).bind(query, List.of());
     var view =
         new RelationEntry.View(
-            new Queries(scope).binder().settleView(create.query().sql()),
-            create.columnNames(),
-            renamed(bound.columns(), create.columnNames()),
+            new Queries(scope).binder().settleView(query.sql()),
+            columnNames,
+            renamed(bound.columns(), columnNames),
             catalog.dependencies().stream()
                 .map(on -> on.usingOnly(bound.columnsUsed().getOrDefault(on.target(), Set.of())))
                 .toList());
     List<RelationEntry> used = view.reads(scope.catalog());
-    boolean temporary = create.temporary() || used.stream().anyMatch(RelationEntry::temporary);
-    QualifiedName name = scope.names().forCreation(create.name(), temporary);
     scope.change(latest -> used.forEach(latest::latest));
     used.stream()
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
         .forEach(table -> scope.transaction().changeTables().relyOnColumns(table.tableName()));
+    return view;
+  }
+
+  void create(SchemaStatement.CreateView create) {
+    RelationEntry.View view = define(create.query(), create.columnNames());
+    boolean temporary =
+        create.temporary()
+            || view.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary);
+    QualifiedName name = scope.names().forCreation(create.name(), temporary);
     Optional<RelationEntry> old = scope.catalog().get(Keyspace.RELATIONS, RelationEntry.key(name));
     if (create.orReplace() && old.isPresent()) {
       replace(old.get(), view);

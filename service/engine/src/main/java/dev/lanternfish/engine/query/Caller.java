@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -10,6 +11,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,11 @@ public interface Caller extends Submitter {
   Instant now();
 
   Work work();
+
+  /** The materialized view whose query the statement is. */
+  default Optional<RelationEntry> refreshing() {
+    return Optional.empty();
+  }
 
   @Override
   default double maxFailureRate() {

@@ -55,6 +55,7 @@ public final class Copies {
           SqlState.FEATURE_NOT_SUPPORTED,
           "COPY does not load Parquet; use INSERT INTO ... SELECT * FROM read_parquet(...)");
     }
+    scope.names().require(copy.table()).refuseIfMaterialized();
     Table table = scope.transaction().table(scope.names().require(copy.table()));
     List<TableColumn> targets = columns(table, copy.columns());
     List<Column> columns = targets.stream().map(TableColumn::column).toList();

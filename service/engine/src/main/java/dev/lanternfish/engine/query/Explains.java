@@ -22,6 +22,9 @@ public final class Explains {
   }
 
   private static List<String> plan(Scope scope, DataStatement statement) {
+    if (statement instanceof DataStatement.Materializing view) {
+      return MaterializedViews.explain(scope, view);
+    }
     BoundStatement bound = new Queries(scope).binder().bind(statement, scope.parameters());
     new ColumnRules(scope, bound).check();
     return new Writes(scope).explain(bound);

@@ -58,7 +58,7 @@ public final class StatementCatalog implements CatalogView {
   }
 
   StatementCatalog(Scope scope, BindingEffects effects) {
-    this(scope, null, effects);
+    this(scope, scope.caller().refreshing().orElse(null), effects);
   }
 
   private StatementCatalog(Scope scope, @Nullable RelationEntry inside, BindingEffects effects) {
@@ -77,7 +77,7 @@ public final class StatementCatalog implements CatalogView {
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
-    if (inside != null && inside.body() instanceof RelationEntry.View view) {
+    if (inside != null && inside.query().orElse(null) instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
@@ -212,6 +212,9 @@ public final class StatementCatalog implements CatalogView {
     if (BuiltInTables.find(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
       require(new Need.OnRelation(entry, privilege));
+      if (privilege != Privilege.SELECT) {
+        entry.refuseIfMaterialized();
+      }
       effects.use(entry, privilege);
     } else if (privilege != Privilege.SELECT) {
       throw Names.builtIn(relation.name().toString());
@@ -253,7 +256,12 @@ public final class StatementCatalog implements CatalogView {
     if (model.fallback() != null) {
       effects.gateways.add(model.fallback().name());
     }
-    return model;
+    return scope
+        .caller()
+        .refreshing()
+        .flatMap(RelationEntry::materialized)
+        .map(view -> ViewFiles.keepingAnswers(model, view.answers()))
+        .orElse(model);
   }
 
   private static ModelEntry defaultModel(Draft definitions, Model.Kind kind) {

@@ -42,6 +42,9 @@ public final class Writes {
 
   /** Returns the command's tag. */
   public String run(DataStatement statement) {
+    if (statement instanceof DataStatement.Materializing view) {
+      return materialize(view);
+    }
     if (statement instanceof DataStatement.CreateTableAs create && skips(create)) {
       return "CREATE TABLE AS";
     }
@@ -65,13 +68,33 @@ public final class Writes {
           case DataStatement.Update _ -> "UPDATE ";
           case DataStatement.Delete _ -> "DELETE ";
           case DataStatement.Merge _ -> "MERGE ";
-          case DataStatement.CreateTableAs _, DataStatement.Query _ -> "SELECT ";
+          case DataStatement.CreateTableAs _,
+              DataStatement.Query _,
+              DataStatement.Materializing _ ->
+              "SELECT ";
         }
         + rows;
   }
 
+  private String materialize(DataStatement.Materializing statement) {
+    Optional<Long> rows =
+        MaterializedViews.refreshOf(scope, statement)
+            .map(refresh -> refresh.run(statement.withData()));
+    rows.ifPresent(scope.activity()::countRows);
+    if (statement instanceof DataStatement.Refresh) {
+      return "REFRESH MATERIALIZED VIEW";
+    }
+    return rows.filter(_ -> statement.withData())
+        .map(count -> "SELECT " + count)
+        .orElse("CREATE MATERIALIZED VIEW");
+  }
+
   /** Fails as running the statement would, short of reading a row. Roll back afterwards. */
   public void check(DataStatement statement) {
+    if (statement instanceof DataStatement.Materializing view) {
+      MaterializedViews.refreshOf(scope, view).ifPresent(Refresh::plan);
+      return;
+    }
     BoundStatement bound = queries.bind(statement);
     if (statement instanceof DataStatement.CreateTableAs create && !skips(create)) {
       create(create, (BoundStatement.Rows) bound);

@@ -65,7 +65,7 @@ final class Dispatcher {
   /** Finds a statement's parameter types and columns, and changes nothing. */
   Session.Signature describe(Scope scope, Statement statement, List<SqlType> declared) {
     DataStatement data = dataStatement(statement);
-    if (data == null) {
+    if (data == null || data instanceof DataStatement.Materializing) {
       return new Session.Signature(textWhereUnknown(declared), fixedColumns(statement));
     }
     Description description = new Queries(scope).binder().describe(data, declared);

@@ -50,7 +50,14 @@ final class PgRelations {
 
   static List<BuiltInTable<?>> all() {
     return List.of(
-        namespaces(), classes(), attributes(), defaults(), descriptions(), tables(), views());
+        namespaces(),
+        classes(),
+        attributes(),
+        defaults(),
+        descriptions(),
+        tables(),
+        views(),
+        materializedViews());
   }
 
   /** Those that the user may use or create in. The catalogs show nothing of the others. */
@@ -88,7 +95,8 @@ final class PgRelations {
         .oid("relnamespace", relation -> Oids.schema(relation.schema()))
         .oid("relowner", relation -> Oids.role(relation.access().owner()))
         .oid("relam", relation -> relation.isView() ? 0 : Oids.ACCESS_METHOD)
-        .text("relkind", relation -> relation.isView() ? "v" : "r")
+        .text(
+            "relkind", relation -> relation.isView() ? "v" : relation.isMaterialized() ? "m" : "r")
         .text("relpersistence", relation -> relation.isTemporary() ? "t" : "p")
         .column("relnatts", SqlType.SMALLINT, relation -> relation.columns().size())
         .column(
@@ -188,7 +196,8 @@ final class PgRelations {
 
   private static BuiltInTable<RelationInfo> tables() {
     return BuiltInTable.inPgCatalog(
-            "pg_tables", scope -> RelationInfo.where(scope, each -> !each.isView()))
+            "pg_tables",
+            scope -> RelationInfo.where(scope, each -> !each.isView() && !each.isMaterialized()))
         .name("schemaname", RelationInfo::schema)
         .name("tablename", RelationInfo::simpleName)
         .name("tableowner", relation -> relation.access().owner())
@@ -201,6 +210,18 @@ final class PgRelations {
         .name("schemaname", RelationInfo::schema)
         .name("viewname", RelationInfo::simpleName)
         .name("viewowner", relation -> relation.access().owner())
+        .text("definition", RelationInfo::viewSql);
+  }
+
+  private static BuiltInTable<RelationInfo> materializedViews() {
+    return BuiltInTable.inPgCatalog(
+            "pg_matviews", scope -> RelationInfo.where(scope, RelationInfo::isMaterialized))
+        .name("schemaname", RelationInfo::schema)
+        .name("matviewname", RelationInfo::simpleName)
+        .name("matviewowner", relation -> relation.access().owner())
+        .constant(SqlType.NAME, null, "tablespace")
+        .constant(SqlType.BOOLEAN, false, "hasindexes")
+        .constant(SqlType.BOOLEAN, true, "ispopulated")
         .text("definition", RelationInfo::viewSql);
   }
 }

@@ -108,7 +108,11 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   }
 
   boolean isView() {
-    return viewSql() != null;
+    return viewSql() != null && !isMaterialized();
+  }
+
+  boolean isMaterialized() {
+    return entry != null && entry.materialized().isPresent();
   }
 
   boolean isTemporary() {
@@ -116,12 +120,14 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   }
 
   @Nullable String viewSql() {
-    return entry != null && entry.body() instanceof RelationEntry.View view ? view.sql() : null;
+    return entry != null && entry.query().orElse(null) instanceof RelationEntry.View view
+        ? view.sql()
+        : null;
   }
 
   /** The tables and views, other than built-in ones, that this view names. */
   List<RelationInfo> reads() {
-    return entry != null && entry.body() instanceof RelationEntry.View view
+    return entry != null && entry.query().orElse(null) instanceof RelationEntry.View view
         ? view.reads(scope.catalog()).stream()
             .map(read -> new RelationInfo(scope, read.qualifiedName(), read))
             .toList()

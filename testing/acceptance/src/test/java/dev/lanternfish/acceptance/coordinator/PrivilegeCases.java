@@ -55,6 +55,8 @@ final class PrivilegeCases {
       """
       CREATE TABLE s.t AS SELECT 1 AS id;
       CREATE VIEW s.v AS SELECT id FROM s.t;
+      CREATE MATERIALIZED VIEW s.m AS SELECT 1 AS id;
+      ALTER MATERIALIZED VIEW s.m OWNER TO owns;
       ALTER TABLE s.t OWNER TO owns;
       ALTER VIEW s.v OWNER TO owns;
       GRANT USAGE ON SCHEMA s TO uses_schema;
@@ -99,6 +101,9 @@ final class PrivilegeCases {
           inSchema("CREATE TABLE s.empty (id int)", CREATES_IN_SCHEMA),
           inSchema("CREATE VIEW s.w AS SELECT * FROM s.t", CREATES_IN_SCHEMA, SELECTS),
           inSchema("CREATE OR REPLACE VIEW s.v AS SELECT 2 AS id", CREATES_IN_SCHEMA, OWNS),
+          inSchema("CREATE MATERIALIZED VIEW s.n AS SELECT * FROM s.t", CREATES_IN_SCHEMA, SELECTS),
+          inSchema("REFRESH MATERIALIZED VIEW s.m", OWNS),
+          inSchema("DROP MATERIALIZED VIEW s.m", OWNS),
           inSchema("DROP VIEW s.v", OWNS),
           inSchema("DROP TABLE IF EXISTS missing, s.t CASCADE", OWNS),
           inSchema("ALTER TABLE s.t ADD note text", OWNS),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
@@ -34,32 +35,27 @@ class DurableJobsTest {
   private static final int FILES = 12;
   private static final int ROWS = 1200;
 
-  /** Each row is stamped once it has its answer, which shows whether it was done again later. */
-  private static final String SELECT =
-      "SELECT id, a || '|' || CASE WHEN a IS NOT NULL THEN clock_timestamp() END AS answer"
-          + " FROM (SELECT id, $ask AS a FROM %s) asked";
-
+  private static final String SELECT = "SELECT id, $ask AS answer FROM ";
   private static final String CREATE = "CREATE TABLE $job AS " + SELECT;
-  private static final String UPDATE = "UPDATE $job SET answer = $ask || '|' || clock_timestamp()";
+  private static final String UPDATE = "UPDATE $job SET answer = $ask ";
 
   private static final Map<String, String> PLANS =
       Map.of(
           "small_join",
-          from(CREATE, "tickets JOIN (SELECT n FROM tens WHERE random() < 2) s ON n = id % 10"),
+          CREATE + "tickets JOIN (SELECT n FROM tens WHERE random() < 2) s ON n = id % 10",
           "large_join",
-          from(
-              CREATE,
-              "tickets JOIN (SELECT id AS n FROM tickets) s ON n = id FULL JOIN tens t ON t.n + 1 = id"),
+          CREATE
+              + "tickets JOIN (SELECT id AS n FROM tickets) s ON n = id FULL JOIN tens t ON t.n + 1 = id",
           "grouped",
-          from(CREATE, "(SELECT id, min(body) AS body FROM tickets GROUP BY id) g"),
+          CREATE + "(SELECT id, min(body) AS body FROM tickets GROUP BY id) g",
           "numbered",
-          from(CREATE, "(SELECT row_number() OVER (ORDER BY id) AS id, body FROM tickets) w"),
+          CREATE + "(SELECT row_number() OVER (ORDER BY id) AS id, body FROM tickets) w",
           "first_rows",
-          from(CREATE, "(SELECT * FROM tickets ORDER BY id LIMIT 5000) f"),
+          CREATE + "(SELECT * FROM tickets ORDER BY id LIMIT 5000) f",
           "regrouped",
           "CREATE TABLE $job AS SELECT id, min(answer) AS answer FROM ("
-              + from(SELECT, "tickets")
-              + ") a GROUP BY id",
+              + SELECT
+              + "tickets) a GROUP BY id",
           "updated",
           UPDATE,
           "merged",
@@ -107,16 +103,12 @@ class DurableJobsTest {
             .replace("$job", job));
   }
 
-  private static String from(String query, String source) {
-    return query.replace("%s", source);
-  }
-
   private static Traffic traffic(String job) {
     return cluster.gateway().stats().tag(job);
   }
 
   /** Stalls the gateway once each job has had a piece with answers recorded. */
-  private String stallPartWay(Set<String> jobs) throws Exception {
+  private void stallPartWay(Set<String> jobs) throws Exception {
     Map<String, Set<String>> before = new HashMap<>();
     Set<String> waiting = new HashSet<>(jobs);
     Rig.eventually()
@@ -134,7 +126,6 @@ class DurableJobsTest {
               return waiting.isEmpty();
             });
     cluster.gateway().configure(Map.of("stalled", true));
-    return sql.rows("SELECT clock_timestamp()").getFirst().getFirst();
   }
 
   private Set<String> linkedSegments(String job) throws Exception {
@@ -167,19 +158,12 @@ class DurableJobsTest {
         .containsExactly(List.of("" + rows, "" + rows));
     assertThat(
             sql.rows(
-                "SELECT body, split_part(answer, '|', 1) FROM tickets JOIN (SELECT id, answer FROM %s) j USING (id)"
+                "SELECT body, answer FROM tickets JOIN (SELECT id, answer FROM %s) j USING (id)"
                     .formatted(job)))
         .allSatisfy(
             row ->
                 assertThat(row.get(1))
                     .isEqualTo(Answers.to("[tag:" + job + "] " + row.get(0)).text()));
-  }
-
-  private long rowsStampedBefore(String job, String time) throws SQLException {
-    return (long)
-        sql.number(
-            "SELECT count(*) FROM %s WHERE split_part(answer, '|', 2)::timestamptz < '%s'"
-                .formatted(job, time));
   }
 
   @Test
@@ -190,15 +174,24 @@ class DurableJobsTest {
     for (Map.Entry<String, String> plan : PLANS.entrySet()) {
       submit(plan.getKey(), plan.getValue());
     }
-    String stalled = stallPartWay(PLANS.keySet());
+    stallPartWay(PLANS.keySet());
     Rig.settled(() -> cluster.gateway().stats().answered);
+    Map<String, Long> paid = Maps.toMap(PLANS.keySet(), job -> traffic(job).answered);
     cluster.nodes().kill();
     cluster.nodes().up();
     connect();
 
     for (String job : PLANS.keySet()) {
       assertCommitted(job, ROWS);
-      assertThat(rowsStampedBefore(job, stalled)).as(job).isPositive();
+      // A job that started over would look up every answer that it had paid for.
+      assertThat(
+              (long)
+                  sql.number(
+                      "SELECT shared_calls + cache_hits FROM system.jobs WHERE name = '"
+                          + job
+                          + "'"))
+          .as(job)
+          .isLessThan(paid.get(job));
       assertThat(traffic(job).answered).as(job).isLessThan(ROWS * 11L / 10);
     }
     Rig.eventually()
@@ -213,7 +206,7 @@ class DurableJobsTest {
   @Test
   void aJobThatMeetsOtherWritersRedoesOnlyWhatTheyTouched() throws Exception {
     define("raced", UPDATE);
-    submit("raced", "UPDATE $job SET answer = $ask");
+    submit("raced", UPDATE);
     stallPartWay(Set.of("raced"));
     sql.run("UPDATE raced SET body = body WHERE id = 1");
     sql.run("ALTER TABLE raced ADD COLUMN note text");
@@ -250,7 +243,8 @@ class DurableJobsTest {
     sql.run("CREATE TABLE filled (id bigint, answer text)");
     String fill =
         "INSERT INTO filled "
-            + from(SELECT, "tickets WHERE id <= 100 AND id NOT IN (SELECT id FROM filled)");
+            + SELECT
+            + "tickets WHERE id <= 100 AND id NOT IN (SELECT id FROM filled)";
     sql.run("SET max_model_calls = 10");
     submit("filled", fill);
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB filled"))
@@ -270,7 +264,7 @@ class DurableJobsTest {
     define("pinned", "CREATE");
     rig.createTickets("source", 2, 20);
     cluster.gateway().configure(Map.of("stalled", true));
-    submit("pinned", from(CREATE, "source"));
+    submit("pinned", CREATE + "source");
     sql.run("CANCEL JOB pinned");
     sql.run("TRUNCATE source");
     try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"));

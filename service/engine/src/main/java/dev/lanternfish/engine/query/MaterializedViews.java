@@ -1,0 +1,58 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.catalog.Need;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.ddl.RelationCommands;
+import dev.lanternfish.engine.ddl.ViewCommands;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds or creates the view that a statement refreshes. */
+final class MaterializedViews {
+  private MaterializedViews() {}
+
+  /** Empty for a CREATE that is skipped. */
+  static Optional<Refresh> refreshOf(Scope scope, DataStatement.Materializing statement) {
+    return switch (statement) {
+      case DataStatement.Refresh refresh -> {
+        RelationEntry view = scope.names().require(refresh.name());
+        scope.require(new Need.OnRelation(view, null));
+        yield Optional.of(new Refresh(scope, view));
+      }
+      case DataStatement.CreateMaterializedView create ->
+          create(scope, create).map(view -> new Refresh(scope, view));
+    };
+  }
+
+  static List<String> explain(Scope scope, DataStatement.Materializing statement) {
+    Work.Mark before = scope.transaction().mark();
+    List<String> lines = refreshOf(scope, statement).map(Refresh::explain).orElse(List.of());
+    scope.transaction().rollbackTo(before);
+    return lines;
+  }
+
+  private static Optional<RelationEntry> create(
+      Scope scope, DataStatement.CreateMaterializedView create) {
+    QualifiedName name = scope.names().forCreation(create.name(), false);
+    var relations = new RelationCommands(scope);
+    if (relations.skipsExisting(create.ifNotExists(), name)) {
+      return Optional.empty();
+    }
+    RelationEntry.View query = new ViewCommands(scope).define(create.query(), create.columnNames());
+    if (query.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary)) {
+      throw SqlException.unsupported("a materialized view of temporary tables or views");
+    }
+    long answers = new ViewFiles(scope.services()).claimAnswers(name);
+    relations.createStored(
+        name,
+        new RelationEntry.Stored(new RelationEntry.Materialized(query, answers, null)),
+        query.columns().stream().map(ColumnDefinition::of).toList(),
+        create.options());
+    return Optional.of(scope.names().require(name));
+  }
+}

@@ -1,0 +1,152 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.piece.CarryOver;
+import dev.lanternfish.scheduler.piece.Lineage;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.WrittenFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * One refresh of a materialized view. It runs the view's query in pieces, and keeps the files of
+ * the last refresh's pieces whose input has not changed.
+ */
+final class Refresh implements CarryOver {
+  private final Scope scope;
+  private final RelationEntry entry;
+  private final RelationEntry.Materialized view;
+  private final Table table;
+  private final ViewFiles files;
+  private final Queries queries;
+  private final BoundStatement.Rows bound;
+  private final Supplier<Set<String>> present;
+  private ViewFiles.Pieces made = ViewFiles.Pieces.NONE;
+
+  /** Binds the view's query, with the privileges of its owner. */
+  Refresh(Scope outer, RelationEntry entry) {
+    this.entry = entry;
+    view =
+        entry
+            .materialized()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE,
+                        "\"" + entry.name() + "\" is not a materialized view"));
+    outer.transaction().writeHeldRows();
+    table = outer.transaction().table(entry);
+    present = Suppliers.memoize(() -> Set.copyOf(table.files()));
+    files = new ViewFiles(outer.services());
+    Supplier<PieceLog> log =
+        () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id()));
+    scope =
+        new Scope(
+            outer.services(),
+            new RefreshCaller(outer.caller(), entry, Suppliers.memoize(log::get), this),
+            outer.activity(),
+            List.of());
+    queries = new Queries(scope);
+    bound =
+        (BoundStatement.Rows)
+            queries.bind((DataStatement) SqlParser.parse(view.query().sql()).getFirst());
+    if (!types(bound.columns()).equals(types(view.query().columns()))) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "the query of materialized view \"%s\" now gives other columns: create it again"
+              .formatted(entry.name()));
+    }
+  }
+
+  private static List<SqlType> types(List<Column> columns) {
+    return columns.stream().map(Column::type).toList();
+  }
+
+  /** Returns how many rows the view then has. */
+  long run(boolean withData) {
+    List<WrittenFile> all = withData ? queries.write(bound.query(), table, Map.of()) : List.of();
+    files.unstage(scope.activity().id());
+    Map<String, WrittenFile> byLocation = Maps.uniqueIndex(all, table::locationOf);
+    scope
+        .transaction()
+        .changeTables()
+        .replace(
+            table.name(),
+            Sets.difference(present.get(), byLocation.keySet()),
+            List.copyOf(
+                Maps.filterKeys(byLocation, file -> !present.get().contains(file)).values()));
+    var refreshed = new RelationEntry.Stored(view.withPieces(files.write(made)));
+    scope.changeRelation(
+        entry,
+        latest -> {
+          // Two refreshes that each added the new rows would add them twice.
+          if (!Objects.equals(latest.materialized().orElseThrow().pieces(), view.pieces())) {
+            throw new ConflictException(
+                "could not serialize access due to a concurrent refresh of \""
+                    + entry.name()
+                    + "\"");
+          }
+          return latest.withBody(refreshed).withQuery(latest.query().orElseThrow());
+        });
+    new ColumnRules(scope, bound).passOnTo(entry.qualifiedName());
+    return all.stream().mapToLong(WrittenFile::rows).sum();
+  }
+
+  PlannedQuery plan() {
+    return queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE);
+  }
+
+  List<String> explain() {
+    PlannedQuery plan = plan();
+    Optional<String> lineage =
+        Lineage.of(plan.plan(), scope.services().storage()::splits, scope.context().timeZone());
+    String how;
+    if (lineage.isEmpty()) {
+      how = "in full, since it is not a scan of a large table with filters and small joins";
+    } else if (earlier(lineage.get()).isEmpty()) {
+      how = "in full this time, and incremental while the plan and the joined tables stay the same";
+    } else {
+      how =
+          "incremental: it reads only new and changed files, and those that shared a piece with them";
+    }
+    return Stream.concat(Stream.of("Refresh: " + how), queries.explain(plan).stream()).toList();
+  }
+
+  /** Pieces with failed rows are done again, which tries those rows again. */
+  @Override
+  public List<Piece> earlier(String lineage) {
+    ViewFiles.Pieces last = files.read(view.pieces());
+    return last.pieces().stream()
+        .filter(piece -> last.lineage().equals(lineage) && piece.failedRows().isEmpty())
+        .filter(
+            piece ->
+                piece.writtenFiles().stream()
+                    .map(table::locationOf)
+                    .allMatch(present.get()::contains))
+        .toList();
+  }
+
+  @Override
+  public void finished(String lineage, List<Piece> pieces) {
+    made = new ViewFiles.Pieces(lineage, pieces);
+  }
+}

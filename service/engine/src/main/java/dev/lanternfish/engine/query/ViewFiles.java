@@ -1,0 +1,156 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.collect.Comparators;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What materialized views keep beside their rows: their answers, and which piece made each file.
+ */
+public final class ViewFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewFiles.class);
+  private static final String ROOT = "views/";
+  private static final Pattern KEY =
+      Pattern.compile(ROOT + "([0-9a-f_]+/)?(pieces|rows)-[0-9a-f-]{36}");
+  private static final Duration FOR_EVER = Duration.ofDays(36_500);
+
+  /** How long something that no view uses may still be an open transaction's. */
+  private static final Duration GRACE = Duration.ofDays(1);
+
+  /** The pieces of the last refresh. */
+  record Pieces(String lineage, List<Piece> pieces) {
+    static final Pieces NONE = new Pieces("", List.of());
+  }
+
+  /**
+   * The generation of answers for the views that are made under a name. It is committed apart from
+   * the view, so a CREATE that fails keeps what it paid for.
+   */
+  record Answers(String view, long generation, Instant claimed) {
+    static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
+  }
+
+  private final Services services;
+  private final ObjectStore store;
+
+  public ViewFiles(Services services) {
+    this.services = services;
+    this.store = services.storage().store();
+  }
+
+  /** A model whose answers go to a view's own generation, where they do not expire. */
+  static Model keepingAnswers(Model model, long generation) {
+    return model.withCache(generation, FOR_EVER);
+  }
+
+  long claimAnswers(QualifiedName view) {
+    String key = RelationEntry.key(view);
+    // A model's own generations are never negative.
+    long fresh = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+    Edit claim =
+        catalog -> {
+          long generation =
+              catalog.get(Answers.KEYSPACE, key).map(Answers::generation).orElse(fresh);
+          catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now()));
+        };
+    return new Draft(services.catalog().commit(claim::changeOf))
+        .require(Answers.KEYSPACE, key)
+        .generation();
+  }
+
+  /** Without them, as in a restored store, a refresh computes all rows again. */
+  Pieces read(@Nullable String key) {
+    try {
+      return key == null
+          ? Pieces.NONE
+          : store
+              .get(key)
+              .map(file -> Sealed.read(file, Pieces.class, store.uri(key)))
+              .orElse(Pieces.NONE);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.warn("A materialized view will be computed again: {}", e.getMessage());
+      return Pieces.NONE;
+    }
+  }
+
+  /** A log that nothing links, for a refresh that is no job. */
+  PieceLog stage(String statement) {
+    return new PieceLog(store, ROOT + statement + "/", 0, List.of(), _ -> {});
+  }
+
+  /** What a failed refresh leaves is collected later. */
+  void unstage(String statement) {
+    store.list(ROOT + statement + "/").forEach(file -> store.delete(file.key()));
+  }
+
+  String write(Pieces pieces) {
+    String key = ROOT + "pieces-" + UUID.randomUUID();
+    store.put(key, Sealed.write(pieces));
+    return key;
+  }
+
+  /**
+   * Deletes what no view uses.
+   *
+   * @param oldestJob when the oldest job that may still make a view was submitted
+   */
+  public void collect(Instant now, Instant oldestJob) {
+    Instant unused = Comparators.min(now.minus(GRACE), oldestJob.minus(GRACE));
+    List<ObjectStore.Listed> files = store.list(ROOT);
+    List<Answers> retired = new ArrayList<>();
+    Edit retire =
+        catalog -> {
+          retired.clear();
+          for (Answers answers : catalog.list(Answers.KEYSPACE)) {
+            if (answers.claimed().isBefore(unused)
+                && views(catalog).noneMatch(view -> view.answers() == answers.generation())) {
+              catalog.remove(Answers.KEYSPACE, answers.view());
+              retired.add(answers);
+            }
+          }
+        };
+    var catalog = new Draft(services.catalog().commit(retire::changeOf));
+    for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
+      retired.forEach(
+          answers ->
+              services.calls().erase(keepingAnswers(model.resolve(catalog), answers.generation())));
+    }
+    for (ObjectStore.Listed file : files) {
+      if (KEY.matcher(file.key()).matches()
+          && file.modified().isBefore(now.minus(GRACE))
+          && views(catalog).noneMatch(view -> file.key().equals(view.pieces()))) {
+        store.delete(file.key());
+      }
+    }
+  }
+
+  private static Stream<RelationEntry.Materialized> views(Draft catalog) {
+    return catalog.list(Keyspace.RELATIONS).stream().flatMap(each -> each.materialized().stream());
+  }
+}

@@ -1,0 +1,166 @@
+package dev.lanternfish.acceptance.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class MaterializedViewsTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(2000);
+  private static final Rig rig = new Rig(cluster);
+
+  @AutoClose private Sql sql;
+
+  @BeforeEach
+  void connect() throws Exception {
+    sql = cluster.connect();
+    sql.run("SET model_hedging = off");
+    sql.run("DROP TABLE IF EXISTS tickets, regions CASCADE");
+    rig.createTickets("tickets", 4, 50);
+    sql.run(
+        "CREATE TABLE regions AS SELECT n, 'region ' || n AS region FROM generate_series(0, 2) AS n");
+  }
+
+  private long callsOf(String statement) throws SQLException {
+    long before = rig.calls();
+    sql.run(statement);
+    return rig.calls() - before;
+  }
+
+  private long rowsScanned(String statement) throws SQLException {
+    return sql.rows("EXPLAIN ANALYZE " + statement).stream()
+        .map(List::getFirst)
+        .filter(line -> line.contains("Scan tickets"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll(".*actual rows (\\d+).*", "$1")))
+        .sum();
+  }
+
+  private void assertShows(String view, String query) throws SQLException {
+    assertThat(sql.rows("SELECT * FROM " + view))
+        .containsExactlyInAnyOrderElementsOf(sql.rows(query));
+  }
+
+  private void assertFails(String statement, String state) {
+    assertThatThrownBy(() -> sql.run(statement))
+        .as(statement)
+        .hasFieldOrPropertyWithValue("SQLState", state);
+  }
+
+  @Test
+  void aRefreshPaysOnlyForNewTextsWhateverElseHasChanged() throws Exception {
+    String query = "SELECT id, region, ai_summarize(body) FROM tickets JOIN regions ON n = id % 3";
+    String refresh = "REFRESH MATERIALIZED VIEW digest";
+    assertThat(callsOf("CREATE MATERIALIZED VIEW digest AS " + query)).isEqualTo(200);
+    assertThat(callsOf(refresh)).isZero();
+
+    sql.run("INSERT INTO tickets VALUES (201, 'new'), (202, 'newer')");
+    assertThat(sql.rows("EXPLAIN " + refresh).getFirst().getFirst())
+        .startsWith("Refresh: incremental");
+    assertThat(callsOf(refresh)).isEqualTo(2);
+    assertShows("digest", query);
+
+    sql.run("CLEAR MODEL CACHE");
+    sql.run("UPDATE tickets SET body = 'changed' WHERE id = 7; DELETE FROM tickets WHERE id = 60");
+    assertThat(callsOf("SUBMIT JOB once AS " + refresh + "; WAIT FOR JOB once")).isEqualTo(1);
+    assertShows("digest", query);
+
+    sql.run("UPDATE regions SET region = 'north' WHERE n = 1");
+    assertThat(sql.rows("EXPLAIN " + refresh).getFirst().getFirst())
+        .startsWith("Refresh: in full this time");
+    assertThat(callsOf(refresh)).isZero();
+    assertShows("digest", query);
+
+    sql.run("OPTIMIZE tickets; OPTIMIZE digest");
+    assertThat(callsOf(refresh)).isZero();
+    assertShows("digest", query);
+  }
+
+  @Test
+  void aRefreshReadsOnlyWhatIsNewAndWhatFailed() throws Exception {
+    String refresh = "REFRESH MATERIALIZED VIEW small";
+    sql.run("SET model_error_policy = 'null'");
+    sql.run("CREATE MATERIALIZED VIEW small AS SELECT id, ai_summarize(body) FROM tickets");
+    sql.run("INSERT INTO tickets VALUES (201, 'REFUSEDROW'), (202, 'fine')");
+
+    assertThat(rowsScanned(refresh)).isEqualTo(2);
+    assertThat(callsOf(refresh)).isEqualTo(1);
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM small"))
+        .containsExactly(List.of("202", "202"));
+  }
+
+  @Test
+  void otherQueriesAreComputedAgain() throws Exception {
+    String totals = "SELECT id % 3 AS n, max(ai_summarize(body)) FROM tickets GROUP BY 1";
+    sql.run("CREATE MATERIALIZED VIEW totals AS " + totals + " WITH NO DATA");
+    sql.run(
+        "CREATE MATERIALIZED VIEW timed (id, a, at) AS SELECT id, ai_summarize(body), now() FROM tickets");
+    assertThat(sql.rows("TABLE totals")).isEmpty();
+    assertThat(sql.rows("EXPLAIN REFRESH MATERIALIZED VIEW totals").getFirst().getFirst())
+        .startsWith("Refresh: in full,");
+
+    sql.run("REFRESH MATERIALIZED VIEW totals");
+    sql.run("BEGIN; REFRESH MATERIALIZED VIEW timed");
+    assertThat(sql.number("SELECT count(*) FROM timed WHERE at = now()")).isEqualTo(200);
+    sql.run("COMMIT");
+    assertShows("totals", totals);
+  }
+
+  @Test
+  void ofTwoRefreshesAtOnceOnlyOneAddsTheNewRows() throws Exception {
+    String query = "SELECT id, ai_summarize(body) FROM tickets";
+    sql.run("CREATE MATERIALIZED VIEW raced AS " + query);
+    sql.run("INSERT INTO tickets VALUES (201, 'new')");
+    try (Sql other = cluster.connect()) {
+      sql.run("BEGIN; REFRESH MATERIALIZED VIEW raced");
+      assertThat(other.number("SELECT count(*) FROM raced")).isEqualTo(200);
+      other.run("REFRESH MATERIALIZED VIEW raced");
+      assertFails("COMMIT", "40001");
+    }
+    assertShows("raced", query);
+  }
+
+  @Test
+  void onlyItsOwnersRefreshChangesIt() throws Exception {
+    sql.run("CREATE MATERIALIZED VIEW kept AS SELECT * FROM tickets");
+    for (String change :
+        List.of(
+            "INSERT INTO kept VALUES (1, '')",
+            "UPDATE kept SET id = 1",
+            "DELETE FROM kept",
+            "TRUNCATE kept",
+            "COPY kept FROM '/nowhere.csv'",
+            "ALTER TABLE kept ADD COLUMN more int",
+            "ALTER TABLE kept DROP COLUMN body",
+            "DROP TABLE kept",
+            "DROP VIEW kept",
+            "REFRESH MATERIALIZED VIEW tickets")) {
+      assertFails(change, "42809");
+    }
+    assertFails("DROP TABLE tickets", "2BP01");
+    sql.run("ALTER TABLE tickets ADD COLUMN more int; ALTER TABLE tickets RENAME body TO text");
+    sql.run("ALTER MATERIALIZED VIEW kept RENAME TO moved; REFRESH MATERIALIZED VIEW moved");
+    assertShows("moved", "SELECT id, text FROM tickets");
+    assertThat(sql.rows("SELECT matviewname FROM pg_matviews")).containsExactly(List.of("moved"));
+
+    sql.run("CREATE USER ana PASSWORD 'a long password'; GRANT ALL ON moved TO ana");
+    String url = cluster.nodes().jdbcUrl(0);
+    try (Sql ana = new Sql(DriverManager.getConnection(url, "ana", "a long password"))) {
+      assertThat(ana.number("SELECT count(*) FROM moved")).isEqualTo(200);
+      assertThatThrownBy(() -> ana.run("REFRESH MATERIALIZED VIEW moved"))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+      sql.run("ALTER MATERIALIZED VIEW moved OWNER TO ana");
+      assertThatThrownBy(() -> ana.run("REFRESH MATERIALIZED VIEW moved"))
+          .hasMessageContaining("tickets");
+    }
+    sql.run("DROP MATERIALIZED VIEW moved");
+  }
+}
