@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.proxy;
 
+import dev.lanternfish.core.model.Agreement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -184,7 +185,13 @@ public final class StatementProxies {
 
   private Learner learner(ProxySite.Eligible site) {
     ModelTeacher teacher = teacher(site);
-    return new Learner(teacher, teacher.labels().size(), requireNonNull(site.site().agreement()));
+    Agreement promised = requireNonNull(site.site().agreement());
+    // The teacher's answers are packed ones, which use their part of the allowance.
+    double packing = site.site().model().packRows() > 1 ? promised.forPacking() : 0;
+    return new Learner(
+        teacher,
+        teacher.labels().size(),
+        new Agreement(promised.allRows() + packing, promised.eachLabel()));
   }
 
   private static double percent(ProxyStore.Stored stored) {
