@@ -7,6 +7,7 @@ import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.ProxyBench;
+import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       JobBench.class,
+      ShapesBench.class,
       ProxyBench.class,
       NightBench.class,
       EmbeddingsBench.class,

@@ -28,11 +28,13 @@ public record JobReport(DigestCheck digest, Stats gateway, long quota, Duration 
 
   /** The mean of one of the gateway's counts by second, while the job had calls to send. */
   public double steadyMean(List<Long> perSecond) {
-    int seconds = gateway.arrivalsPerSecond.size();
-    List<Long> steady =
-        seconds > RAMP_SECONDS + WIND_DOWN_SECONDS
-            ? perSecond.subList(RAMP_SECONDS, seconds - WIND_DOWN_SECONDS)
-            : perSecond;
+    int end = gateway.arrivalsPerSecond.size();
+    // Slow answers draw out the wait, in which only hedges are sent.
+    for (long last = 0; end > 0 && last < gateway.arrivals / 100; ) {
+      last += gateway.arrivalsPerSecond.get(--end);
+    }
+    end = Math.min(end, gateway.arrivalsPerSecond.size() - WIND_DOWN_SECONDS);
+    List<Long> steady = end > RAMP_SECONDS ? perSecond.subList(RAMP_SECONDS, end) : perSecond;
     return steady.stream().mapToLong(Long::longValue).average().orElse(0);
   }
 

@@ -71,7 +71,9 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, Runnable cancelC
     return new Query(
         new Rel.Scan(
             new ScanSource.Coordinator(SOURCE, columns), List.of(index, text), List.of(0, 1)),
-        List.of(index, new Term.ModelAnswer(site.function(), site.model(), arguments, 0, site.agreement())));
+        List.of(
+            index,
+            new Term.ModelAnswer(site.function(), site.model(), arguments, 0, site.agreement())));
   }
 
   @Override

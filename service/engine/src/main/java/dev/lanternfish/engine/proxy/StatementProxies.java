@@ -1,12 +1,12 @@
 package dev.lanternfish.engine.proxy;
 
-import dev.lanternfish.core.model.Agreement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.ProxySite;
