@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.flight;
 
 import com.google.common.cache.CacheBuilder;
-import dev.lanternfish.core.Json;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -32,9 +32,10 @@ final class VectorSpaces {
   /** Paid answers do not wait for a store that is down, and the next statement asks it again. */
   private VectorSpace settle(String key, VectorSpace offered) {
     try {
-      return store.putIfAbsent(key, Json.write(offered))
+      return store.putIfAbsent(key, Sealed.write(offered))
           ? offered
-          : Json.read(store.require(key, () -> store.get(key)), VectorSpace.class);
+          : Sealed.read(
+              store.require(key, () -> store.get(key)), VectorSpace.class, store.uri(key));
     } catch (RuntimeException e) {
       LOG.warn("cannot read which model's vectors {} names: {}", key, e.toString());
       known.remove(key);

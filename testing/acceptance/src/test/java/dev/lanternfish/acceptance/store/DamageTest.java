@@ -60,6 +60,7 @@ class DamageTest {
       // The audit trail would add files of its own.
       sql.run("ALTER SYSTEM SET audit_retention = 0");
       answers = sql.rows(ASK);
+      sql.run("SELECT ai_embed('text')");
       sql.run("CREATE TABLE sound AS SELECT 42 AS n");
       for (String kind : TABLE_FILES) {
         for (Harm harm : Harm.values()) {
@@ -93,6 +94,7 @@ class DamageTest {
     named.add(harm(keys("catalog/checkpoints/").getLast(), Harm.CUT));
     String bookmark = harm(keys("catalog/bookmarks/").getLast(), Harm.FLIPPED);
     named.add(bookmark);
+    named.add(harm(keys("vector-spaces/").getFirst(), Harm.FLIPPED));
     keys("answers/").forEach(key -> named.add(harm(key, Harm.CUT)));
     MoreFiles.deleteRecursively(cluster.dir().resolve("nodes"));
     Cli verify = Cli.run("verify", "--store=" + root);
@@ -106,6 +108,11 @@ class DamageTest {
       assertThatThrownBy(() -> cluster.nodes().up()).hasMessageContaining(entry);
     }
     store.put(entry, sound);
+    ObjectStore.Cell head = store.cell("catalog/head").orElseThrow();
+    store.delete("catalog/head");
+    assertThatThrownBy(() -> cluster.nodes().up()).hasMessageContaining("catalog/head");
+    store.swap("catalog/head", null, head.value());
+    harm(keys("keeper/0").getLast(), Harm.CUT);
 
     cluster.nodes().up();
     try (Sql sql = cluster.connect()) {

@@ -7,9 +7,11 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.tables.backup.Verification;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
@@ -90,9 +92,9 @@ class RestoreDrillTest {
       production.nodes().kill();
       original.list("").parallelStream().forEach(file -> original.delete(file.key()));
 
-      Cli.succeed("verify", "--store=" + BACKUP, endpoint);
+      assertSound(BACKUP);
       Cli.succeed("restore", "--from=" + BACKUP, "--store=" + RESTORED, endpoint);
-      Cli.succeed("verify", "--store=" + RESTORED, endpoint);
+      assertSound(RESTORED);
 
       long before = answered(production);
       try (TestCluster recovery = OldStore.clusterOn(minio, RESTORED);
@@ -128,6 +130,12 @@ class RestoreDrillTest {
 
     Cli.succeed("restore", "--from=" + copy, "--store=" + directory, endpoint);
     assertThat(Cli.succeed("verify", "--store=" + directory)).contains("0 missing or damaged");
+  }
+
+  private static void assertSound(String location) {
+    try (ObjectStore store = ObjectStores.open(location, minio.settings())) {
+      assertThat(Verification.of(store, StoreLayout.CURRENT).problems()).isEmpty();
+    }
   }
 
   private static long answered(TestCluster cluster) {
