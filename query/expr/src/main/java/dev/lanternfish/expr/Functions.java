@@ -1,4 +1,5 @@
 package dev.lanternfish.expr;
+import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -51,12 +52,14 @@ public final class Functions {
   }
 
   /**
-   * The rows of a set-returning function, made as they are asked for. Values are in their {@link
+   * From its arguments, the rows of a set-returning function, made as they are asked for. Values are in their {@link
    * Values} form.
    */
-  public static Iterator<? extends List<?>> rows(
-      String name, List<SqlType> types, List<?> arguments, StatementContext context) {
-    Resolved resolved = Builtins.LIBRARY.resolve(name, types);
+  public static Function<List<?>, Iterator<? extends List<?>>> rows(String name, List<SqlType> types, StatementContext context) {
+Resolved resolved = Builtins.LIBRARY.resolve(name, types);
+return arguments -> rows(resolved, types, arguments, context); }
+
+private static Iterator<? extends List<?>> rows(Resolved resolved, List<SqlType> types, List<?> arguments, StatementContext context) {
     if (resolved.signature().strict() && arguments.stream().anyMatch(Objects::isNull)) {
       return Collections.emptyIterator();
     }

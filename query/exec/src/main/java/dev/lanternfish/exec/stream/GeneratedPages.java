@@ -1,4 +1,5 @@
 package dev.lanternfish.exec.stream;
+import dev.lanternfish.core.expr.Expr;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.Effort;
@@ -22,13 +23,13 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
   private static final long PAGE_BYTES = 1 << 20;
 
   private final Generate node;
-  private final StatementContext statement;
+  private final List<Function<List<?>, Iterator<? extends List<?>>>> functions;
   private final PageProcessor arguments;
   private final PageBuilder generated;
 
   public GeneratedPages(Generate node, StatementContext statement) {
     this.node = node;
-    this.statement = statement;
+    functions = node.functions().stream().map(each -> Functions.rows(each.function(), Functions.types(each.arguments()), statement)).toList();
     arguments =
         new PageProcessor(
             null,
@@ -111,12 +112,9 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
       List<Iterator<? extends List<?>>> opened = new ArrayList<>();
       int column = 0;
       for (Generate.Function function : node.functions()) {
-        List<SqlType> types = Functions.types(function.arguments());
         List<@Nullable Object> values = new ArrayList<>();
-        for (SqlType type : types) {
-          values.add(Values.read(type, argumentValues.getBlock(column++), row));
-        }
-        opened.add(Functions.rows(function.function(), types, values, statement));
+for (Expr argument : function.arguments()) { values.add(Values.read(argument.type(), argumentValues.getBlock(column++), row)); }
+opened.add(functions.get(opened.size()).apply(values));
       }
       return opened;
     }

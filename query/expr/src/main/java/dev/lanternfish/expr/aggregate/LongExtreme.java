@@ -6,13 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** min and max of integers, dates and times. */
+/** min and max of integers, floats, dates and times. */
 final class LongExtreme implements Accumulator {
-  private final boolean max;
+  private final boolean max; private final boolean floats;
   private long[] extremes = {};
   private boolean[] seen = {};
 
-  LongExtreme(boolean max) {
+  LongExtreme(boolean max, boolean floats) { this.floats = floats;
     this.max = max;
   }
 
@@ -29,17 +29,20 @@ final class LongExtreme implements Accumulator {
     for (int row = from; row < to; row++) {
       int group = groups[row];
       if ((nulls == null || !nulls[row])
-          && (!seen[group] || (values[row] > extremes[group]) == max)) {
+          && (!seen[group] || replaces(values[row], extremes[group]))) {
         extremes[group] = values[row];
         seen[group] = true;
       }
     }
   }
 
-  @Override
-  public @Nullable Object result(int group) {
-    return seen[group] ? extremes[group] : null;
-  }
+  /** Of equal floats the later wins, and NaN is above all. */
+private boolean replaces(long next, long kept) {
+if (!floats) { return (next > kept) == max; }
+int order = Double.compare(Double.longBitsToDouble(next) + 0.0, Double.longBitsToDouble(kept) + 0.0);
+return max ? order >= 0 : order <= 0; }
+
+@Override public @Nullable Object result(int group) { return !seen[group] ? null : floats ? (Object) Double.longBitsToDouble(extremes[group]) : (Object) extremes[group]; }
 
   @Override
   public long bytes() {

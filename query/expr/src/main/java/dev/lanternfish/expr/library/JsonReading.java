@@ -1,4 +1,5 @@
 package dev.lanternfish.expr.library;
+import dev.lanternfish.expr.value.JsonCursor;
 
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.Effort;
@@ -147,14 +148,9 @@ final class JsonReading {
   }
 
   private static @Nullable String member(String json, String key) {
-    return JsonText.shape(json) != Shape.OBJECT
-        ? null
-        : JsonText.parts(json).reversed().stream()
-            .filter(part -> part.key().equals(key))
-            .findFirst()
-            .map(Part::json)
-            .orElse(null);
-  }
+    String last = null;
+if (JsonText.shape(json) == Shape.OBJECT) { for (JsonCursor part = new JsonCursor(json); part.next(); ) { last = part.hasKey(key) ? part.value() : last; } }
+return last; }
 
   /** A negative index counts from the end. */
   private static @Nullable String element(String json, int index) {
@@ -201,16 +197,10 @@ final class JsonReading {
     if (shape != JsonText.shape(inner) || !JsonText.isContainer(outer)) {
       return JsonText.compare(outer, inner) == 0;
     }
-    List<Part> offered = JsonText.parts(outer);
-    return JsonText.parts(inner).stream()
-        .allMatch(
-            wanted ->
-                offered.stream()
-                    .anyMatch(
-                        part -> {
-                          Effort.spend(1);
-                          return part.key().equals(wanted.key())
-                              && containsAlike(part.json(), wanted.json());
-                        }));
-  }
+    for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) { if (!hasPart(outer, wanted.key(), wanted.value())) { return false; } }
+return true; }
+
+private static boolean hasPart(String outer, String key, String value) {
+for (JsonCursor part = new JsonCursor(outer); part.next(); ) { if (part.hasKey(key) && containsAlike(part.value(), value)) { return true; } }
+return false; }
 }

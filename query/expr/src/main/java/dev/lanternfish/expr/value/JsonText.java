@@ -65,7 +65,6 @@ public final class JsonText {
   private JsonText() {}
 
   public static Shape shape(String json) {
-    Effort.spend(1);
     return switch (json.stripLeading().charAt(0)) {
       case '{' -> Shape.OBJECT;
       case '[' -> Shape.ARRAY;
@@ -87,31 +86,19 @@ public final class JsonText {
 
   /** The parts of an object or array, in order; none for a scalar. */
   public static List<Part> parts(String json) {
-    return read(
-        json,
-        parser -> {
-          List<Part> parts = new ArrayList<>();
-          boolean container = parser.currentToken().isStructStart();
-          while (container && !parser.nextValue().isStructEnd()) {
-            Effort.spend(2 * Effort.OBJECT_BYTES);
-            String key = Objects.requireNonNullElse(parser.currentName(), "");
-            int start = (int) parser.currentTokenLocation().getCharOffset();
-            parser.skipChildren().finishToken();
-            int end =
-                parser.currentToken() == JsonToken.VALUE_STRING
-                    ? (int) parser.currentLocation().getCharOffset()
-                    : (int) parser.currentTokenLocation().getCharOffset() + parser.getTextLength();
-            parts.add(new Part(key, json.substring(start, end)));
-          }
-          return parts;
-        });
-  }
+List<Part> parts = new ArrayList<>();
+for (JsonCursor part = new JsonCursor(json); part.next(); ) { Effort.spend(2 * Effort.OBJECT_BYTES); parts.add(new Part(part.key(), part.value())); }
+return parts; }
+
+/** The contents of a string. */
+static String decode(String quoted) {
+return quoted.indexOf('\\') < 0 && quoted.length() > 1 && quoted.startsWith("\"") && quoted.endsWith("\"") ? quoted.substring(1, quoted.length() - 1) : read(quoted, parser -> checkString(parser.getText())); }
 
   /** What {@code ->>} gives: a string's contents, NULL for null, and anything else as written. */
   public static @Nullable String unquote(String json) {
     return switch (shape(json)) {
       case NULL -> null;
-      case STRING -> read(json, parser -> checkString(parser.getText()));
+      case STRING -> decode(json);
       default -> json;
     };
   }
@@ -152,7 +139,7 @@ public final class JsonText {
         : compareParts(a, b);
   }
 
-  private static int compareParts(String a, String b) {
+  private static int compareParts(String a, String b) { Effort.spend(1); if (a.equals(b)) { return 0; }
     Shape shape = shape(a);
     if (shape != shape(b)) {
       return shape.compareTo(shape(b));
