@@ -1,5 +1,4 @@
 package dev.lanternfish.expr;
-import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +52,17 @@ public final class Functions {
   }
 
   /**
-   * From its arguments, the rows of a set-returning function, made as they are asked for. Values are in their {@link
-   * Values} form.
+   * From its arguments, the rows of a set-returning function, made as they are asked for. Values
+   * are in their {@link Values} form.
    */
-  public static Function<List<?>, Iterator<? extends List<?>>> rows(String name, List<SqlType> types, StatementContext context) {
-Resolved resolved = Builtins.LIBRARY.resolve(name, types);
-return arguments -> rows(resolved, types, arguments, context); }
+  public static Function<List<?>, Iterator<? extends List<?>>> rows(
+      String name, List<SqlType> types, StatementContext context) {
+    Resolved resolved = Builtins.LIBRARY.resolve(name, types);
+    return arguments -> rows(resolved, types, arguments, context);
+  }
 
-private static Iterator<? extends List<?>> rows(Resolved resolved, List<SqlType> types, List<?> arguments, StatementContext context) {
+  private static Iterator<? extends List<?>> rows(
+      Resolved resolved, List<SqlType> types, List<?> arguments, StatementContext context) {
     if (resolved.signature().strict() && arguments.stream().anyMatch(Objects::isNull)) {
       return Collections.emptyIterator();
     }

@@ -36,6 +36,7 @@ import dev.lanternfish.planner.rewrite.InlineAliases;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
 import dev.lanternfish.planner.rewrite.LowerValues;
+import dev.lanternfish.planner.rewrite.MatchNearest;
 import dev.lanternfish.planner.rewrite.NarrowShared;
 import dev.lanternfish.planner.rewrite.OrderJoins;
 import dev.lanternfish.planner.rewrite.PruneUnused;
@@ -208,6 +209,7 @@ public final class Planner {
                 readInPart,
                 estimator),
         everywhere(PushDownFilters::apply),
+        everywhere(rel -> MatchNearest.apply(rel, readInPart)),
         prune,
         everywhere(new LiftCalls()::apply),
         everywhere(new PaceCalls(estimator)::apply));

@@ -1,9 +1,9 @@
 package dev.lanternfish.exec.stream;
-import dev.lanternfish.core.expr.Expr;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.Functions;
@@ -29,7 +29,12 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
 
   public GeneratedPages(Generate node, StatementContext statement) {
     this.node = node;
-    functions = node.functions().stream().map(each -> Functions.rows(each.function(), Functions.types(each.arguments()), statement)).toList();
+    functions =
+        node.functions().stream()
+            .map(
+                each ->
+                    Functions.rows(each.function(), Functions.types(each.arguments()), statement))
+            .toList();
     arguments =
         new PageProcessor(
             null,
@@ -113,8 +118,10 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
       int column = 0;
       for (Generate.Function function : node.functions()) {
         List<@Nullable Object> values = new ArrayList<>();
-for (Expr argument : function.arguments()) { values.add(Values.read(argument.type(), argumentValues.getBlock(column++), row)); }
-opened.add(functions.get(opened.size()).apply(values));
+        for (Expr argument : function.arguments()) {
+          values.add(Values.read(argument.type(), argumentValues.getBlock(column++), row));
+        }
+        opened.add(functions.get(opened.size()).apply(values));
       }
       return opened;
     }

@@ -96,7 +96,9 @@ public final class Aggregates {
   }
 
   private static Accumulator extreme(SqlType type, boolean max) {
-    if (type.layout() == Layout.LONG || type.layout() == Layout.DOUBLE) { return new LongExtreme(max, type.layout() == Layout.DOUBLE); }
+    if (type.layout() == Layout.LONG || type.layout() == Layout.DOUBLE) {
+      return new LongExtreme(max, type.layout() == Layout.DOUBLE);
+    }
     Comparator<Object> order = max ? Ordering.ofValues(type) : Ordering.ofValues(type).reversed();
     return new Reduction((kept, next) -> order.compare(kept, next) > 0 ? kept : next);
   }

@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** min and max of integers, floats, dates and times. */
 final class LongExtreme implements Accumulator {
-  private final boolean max; private final boolean floats;
+  private final boolean max;
+  private final boolean floats;
   private long[] extremes = {};
   private boolean[] seen = {};
 
-  LongExtreme(boolean max, boolean floats) { this.floats = floats;
+  LongExtreme(boolean max, boolean floats) {
+    this.floats = floats;
     this.max = max;
   }
 
@@ -37,12 +39,21 @@ final class LongExtreme implements Accumulator {
   }
 
   /** Of equal floats the later wins, and NaN is above all. */
-private boolean replaces(long next, long kept) {
-if (!floats) { return (next > kept) == max; }
-int order = Double.compare(Double.longBitsToDouble(next) + 0.0, Double.longBitsToDouble(kept) + 0.0);
-return max ? order >= 0 : order <= 0; }
+  private boolean replaces(long next, long kept) {
+    if (!floats) {
+      return (next > kept) == max;
+    }
+    int order =
+        Double.compare(Double.longBitsToDouble(next) + 0.0, Double.longBitsToDouble(kept) + 0.0);
+    return max ? order >= 0 : order <= 0;
+  }
 
-@Override public @Nullable Object result(int group) { return !seen[group] ? null : floats ? (Object) Double.longBitsToDouble(extremes[group]) : (Object) extremes[group]; }
+  @Override
+  public @Nullable Object result(int group) {
+    return !seen[group]
+        ? null
+        : floats ? (Object) Double.longBitsToDouble(extremes[group]) : (Object) extremes[group];
+  }
 
   @Override
   public long bytes() {

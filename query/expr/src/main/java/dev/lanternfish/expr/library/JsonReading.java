@@ -1,8 +1,6 @@
 package dev.lanternfish.expr.library;
-import dev.lanternfish.expr.value.JsonCursor;
 
 import com.google.common.primitives.Ints;
-import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -11,6 +9,7 @@ import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.SetFunction;
 import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.JsonCursor;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
@@ -149,8 +148,13 @@ final class JsonReading {
 
   private static @Nullable String member(String json, String key) {
     String last = null;
-if (JsonText.shape(json) == Shape.OBJECT) { for (JsonCursor part = new JsonCursor(json); part.next(); ) { last = part.hasKey(key) ? part.value() : last; } }
-return last; }
+    if (JsonText.shape(json) == Shape.OBJECT) {
+      for (JsonCursor part = new JsonCursor(json); part.next(); ) {
+        last = part.hasKey(key) ? part.value() : last;
+      }
+    }
+    return last;
+  }
 
   /** A negative index counts from the end. */
   private static @Nullable String element(String json, int index) {
@@ -197,10 +201,20 @@ return last; }
     if (shape != JsonText.shape(inner) || !JsonText.isContainer(outer)) {
       return JsonText.compare(outer, inner) == 0;
     }
-    for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) { if (!hasPart(outer, wanted.key(), wanted.value())) { return false; } }
-return true; }
+    for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) {
+      if (!hasPart(outer, wanted.key(), wanted.value())) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-private static boolean hasPart(String outer, String key, String value) {
-for (JsonCursor part = new JsonCursor(outer); part.next(); ) { if (part.hasKey(key) && containsAlike(part.value(), value)) { return true; } }
-return false; }
+  private static boolean hasPart(String outer, String key, String value) {
+    for (JsonCursor part = new JsonCursor(outer); part.next(); ) {
+      if (part.hasKey(key) && containsAlike(part.value(), value)) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

@@ -1,19 +1,20 @@
 package dev.lanternfish.expr.library;
+
 import static java.util.Objects.requireNonNull;
-import dev.lanternfish.expr.vector.ByteRanges;
-import dev.lanternfish.expr.vector.ConstantVector;
-import dev.lanternfish.expr.function.Kernel;
-import dev.lanternfish.expr.vector.Vector;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.Effort;
+import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.regex.MeteredText;
 import dev.lanternfish.expr.regex.Regex;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.Texts;
+import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Vector;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -37,7 +38,9 @@ final class RegexFunctions {
               Regex.of((String) pattern, operator.endsWith("*") ? "i" : "").isFoundIn((String) text)
                   != operator.startsWith("!");
       for (String type : List.of("text", "bpchar")) {
-        library.addKernel(operator + "(" + type + ", text) bool", batch -> match(batch, operator.endsWith("*") ? "i" : "", operator.startsWith("!")));
+        library.addKernel(
+            operator + "(" + type + ", text) bool",
+            batch -> match(batch, operator.endsWith("*") ? "i" : "", operator.startsWith("!")));
         Quantifiers.declare(library, operator, type + ", text[]", _ -> test);
       }
     }
@@ -81,14 +84,20 @@ final class RegexFunctions {
   }
 
   private static Vector match(Kernel.Batch batch, String flags, boolean negated) {
-Vector patterns = batch.argument(1); ByteRanges texts = batch.argument(0).bytes();
-long[] result = new long[batch.size()]; Regex regex = null;
-for (int row = 0; row < result.length; row++) {
-if (regex == null || !(patterns instanceof ConstantVector)) { regex = Regex.of((String) requireNonNull(patterns.get(row)), flags); }
-result[row] = regex.isFoundIn(texts.slice(row)) != negated ? 1 : 0; }
-return batch.result(result); }
+    Vector patterns = batch.argument(1);
+    ByteRanges texts = batch.argument(0).bytes();
+    long[] result = new long[batch.size()];
+    Regex regex = null;
+    for (int row = 0; row < result.length; row++) {
+      if (regex == null || !(patterns instanceof ConstantVector)) {
+        regex = Regex.of((String) requireNonNull(patterns.get(row)), flags);
+      }
+      result[row] = regex.isFoundIn(texts.slice(row)) != negated ? 1 : 0;
+    }
+    return batch.result(result);
+  }
 
-private static Regex once(Row row, int flagsIndex) {
+  private static Regex once(Row row, int flagsIndex) {
     String flags = row.text(flagsIndex, "");
     if (flags.contains("g")) {
       throw Errors.invalidParameter("this function does not support the \"global\" option");

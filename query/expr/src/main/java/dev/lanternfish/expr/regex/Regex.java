@@ -1,7 +1,4 @@
 package dev.lanternfish.expr.regex;
-import io.airlift.slice.SliceUtf8;
-import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -14,6 +11,9 @@ import com.google.re2j.PatternSyntaxException;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.expr.value.Texts;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
+import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -51,13 +51,16 @@ public final class Regex {
 
   private static final long AUTOMATON_STEPS = 1 << 24;
 
-/** A class of all letters is thousands of instructions on bytes. */
-private static final int MOST_WIDE_PIECES = 30;
+  /** A class of all letters is thousands of instructions on bytes. */
+  private static final int MOST_WIDE_PIECES = 30;
 
-/** An automaton pays only for a pattern that is used again and again. */
-private static final int USES_BEFORE_AUTOMATON = 16;
+  /** An automaton pays only for a pattern that is used again and again. */
+  private static final int USES_BEFORE_AUTOMATON = 16;
 
-private final RegexSyntax syntax; private final Supplier<Automaton> asciiAutomaton; private final Supplier<Automaton> fullAutomaton; private int uses;
+  private final RegexSyntax syntax;
+  private final Supplier<Automaton> asciiAutomaton;
+  private final Supplier<Automaton> fullAutomaton;
+  private int uses;
   private final @Nullable Pattern linear;
 
   /** A class such as {@code \w} takes a millisecond to compile in full, so that is put off. */
@@ -92,8 +95,14 @@ private final RegexSyntax syntax; private final Supplier<Automaton> asciiAutomat
     int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;
     linear = parsed.needsBacktracking() ? null : compile(forAscii, preference);
     asciiAutomaton = Suppliers.memoize(() -> new Automaton(forAscii));
-fullAutomaton = forAscii.equals(written) ? asciiAutomaton : Suppliers.memoize(() -> new Automaton(CharacterClasses.writtenOut(written, Character.MAX_CODE_POINT)));
-beyondAscii = forAscii.equals(written)
+    fullAutomaton =
+        forAscii.equals(written)
+            ? asciiAutomaton
+            : Suppliers.memoize(
+                () ->
+                    new Automaton(CharacterClasses.writtenOut(written, Character.MAX_CODE_POINT)));
+    beyondAscii =
+        forAscii.equals(written)
             ? null
             : Suppliers.memoize(
                 () ->
@@ -120,12 +129,16 @@ beyondAscii = forAscii.equals(written)
         .computeIfAbsent(List.of(source, flags), _ -> new Regex(source, flags));
   }
 
-  public boolean isFoundIn(String text) { return isFoundIn(Slices.utf8Slice(text)); }
+  public boolean isFoundIn(String text) {
+    return isFoundIn(Slices.utf8Slice(text));
+  }
 
-public boolean isFoundIn(Slice bytes) {
-Automaton automaton = automatonFor(bytes);
-if (automaton != null) { return automaton.isFoundIn(bytes); }
-String text = bytes.toStringUtf8();
+  public boolean isFoundIn(Slice bytes) {
+    Automaton automaton = automatonFor(bytes);
+    if (automaton != null) {
+      return automaton.isFoundIn(bytes);
+    }
+    String text = bytes.toStringUtf8();
     Pattern pattern = linearFor(text);
     return pattern == null
         ? backtracker.get().isFoundIn(text)
@@ -176,10 +189,14 @@ String text = bytes.toStringUtf8();
 
   /** From an offset, the next match. RE2 finds the longest or the first, but not the shortest. */
   private IntFunction<Optional<Match>> search(String text) {
-Slice bytes = Slices.utf8Slice(text);
-Automaton automaton = automatonFor(bytes);
-if (automaton != null && syntax.firstMatchIsBest()) { return automaton.search(text, bytes); }
-if (automaton != null && !automaton.isFoundIn(bytes)) { return _ -> Optional.empty(); }
+    Slice bytes = Slices.utf8Slice(text);
+    Automaton automaton = automatonFor(bytes);
+    if (automaton != null && syntax.firstMatchIsBest()) {
+      return automaton.search(text, bytes);
+    }
+    if (automaton != null && !automaton.isFoundIn(bytes)) {
+      return _ -> Optional.empty();
+    }
     Pattern pattern = linearFor(text);
     if (pattern == null
         || (prefersShortest()
@@ -196,13 +213,22 @@ if (automaton != null && !automaton.isFoundIn(bytes)) { return _ -> Optional.emp
   }
 
   private @Nullable Automaton automatonFor(Slice text) {
-Effort.spend(text.length());
-uses = Math.min(uses + 1, USES_BEFORE_AUTOMATON);
-if (linear == null || uses < USES_BEFORE_AUTOMATON || text.length() * (syntax.whole().size() + 1) > AUTOMATON_STEPS) { return null; }
-if ((beyondAscii == null && !syntax.hasWordEdges()) || SliceUtf8.isAscii(text)) { return asciiAutomaton.get(); }
-return syntax.hasWordEdges() || syntax.whole().size() > MOST_WIDE_PIECES ? null : fullAutomaton.get(); }
+    Effort.spend(text.length());
+    uses = Math.min(uses + 1, USES_BEFORE_AUTOMATON);
+    if (linear == null
+        || uses < USES_BEFORE_AUTOMATON
+        || text.length() * (syntax.whole().size() + 1) > AUTOMATON_STEPS) {
+      return null;
+    }
+    if ((beyondAscii == null && !syntax.hasWordEdges()) || SliceUtf8.isAscii(text)) {
+      return asciiAutomaton.get();
+    }
+    return syntax.hasWordEdges() || syntax.whole().size() > MOST_WIDE_PIECES
+        ? null
+        : fullAutomaton.get();
+  }
 
-private @Nullable Pattern linearFor(String text) {
+  private @Nullable Pattern linearFor(String text) {
     if (linear == null
         || (syntax.hasWordEdges()
             && text.codePoints().anyMatch(c -> c > Ascii.MAX && Texts.isAlphanumeric(c)))) {

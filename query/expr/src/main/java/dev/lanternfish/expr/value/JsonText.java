@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +85,23 @@ public final class JsonText {
 
   /** The parts of an object or array, in order; none for a scalar. */
   public static List<Part> parts(String json) {
-List<Part> parts = new ArrayList<>();
-for (JsonCursor part = new JsonCursor(json); part.next(); ) { Effort.spend(2 * Effort.OBJECT_BYTES); parts.add(new Part(part.key(), part.value())); }
-return parts; }
+    List<Part> parts = new ArrayList<>();
+    for (JsonCursor part = new JsonCursor(json); part.next(); ) {
+      Effort.spend(2 * Effort.OBJECT_BYTES);
+      parts.add(new Part(part.key(), part.value()));
+    }
+    return parts;
+  }
 
-/** The contents of a string. */
-static String decode(String quoted) {
-return quoted.indexOf('\\') < 0 && quoted.length() > 1 && quoted.startsWith("\"") && quoted.endsWith("\"") ? quoted.substring(1, quoted.length() - 1) : read(quoted, parser -> checkString(parser.getText())); }
+  /** The contents of a string. */
+  static String decode(String quoted) {
+    return quoted.indexOf('\\') < 0
+            && quoted.length() > 1
+            && quoted.startsWith("\"")
+            && quoted.endsWith("\"")
+        ? quoted.substring(1, quoted.length() - 1)
+        : read(quoted, parser -> checkString(parser.getText()));
+  }
 
   /** What {@code ->>} gives: a string's contents, NULL for null, and anything else as written. */
   public static @Nullable String unquote(String json) {
@@ -139,7 +148,11 @@ return quoted.indexOf('\\') < 0 && quoted.length() > 1 && quoted.startsWith("\""
         : compareParts(a, b);
   }
 
-  private static int compareParts(String a, String b) { Effort.spend(1); if (a.equals(b)) { return 0; }
+  private static int compareParts(String a, String b) {
+    Effort.spend(1);
+    if (a.equals(b)) {
+      return 0;
+    }
     Shape shape = shape(a);
     if (shape != shape(b)) {
       return shape.compareTo(shape(b));

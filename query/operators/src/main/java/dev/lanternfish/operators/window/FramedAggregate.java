@@ -1,16 +1,16 @@
 package dev.lanternfish.operators.window;
-import dev.lanternfish.expr.Category;
-import dev.lanternfish.expr.vector.ConstantVector;
-import dev.lanternfish.core.type.Layout;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.Category;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.aggregate.Accumulator;
 import dev.lanternfish.expr.aggregate.AggregateFunction;
+import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.plan.Window;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class FramedAggregate implements WindowFunction {
   private static final int BLOCK_ROWS = 256;
   private static final int BLOCKS_IN_LARGER = 16;
-  private static final int BYTES_PER_BLOCK = 400; private static final int MOST_SUFFIXES = 2048;
+  private static final int BYTES_PER_BLOCK = 400;
+  private static final int MOST_SUFFIXES = 2048;
 
   /** All zeros: there is one group. */
   private static final int[] GROUPS = new int[Pages.MAX_ROWS];
@@ -53,13 +54,15 @@ final class FramedAggregate implements WindowFunction {
   private final Deque<Frames.Span> missing = new ArrayDeque<>();
 
   /**
- * For each of the rows just before {@code pivot}, the state of the rows from it up to there. A frame
- * that starts among them is one of these and {@link #accumulator}, which then starts at the pivot.
- */
-private @Nullable Vector suffixes;
+   * For each of the rows just before {@code pivot}, the state of the rows from it up to there. A
+   * frame that starts among them is one of these and {@link #accumulator}, which then starts at the
+   * pivot.
+   */
+  private @Nullable Vector suffixes;
 
-private long pivot; private long frameStart;
-private long begunRow = -1;
+  private long pivot;
+  private long frameStart;
+  private long begunRow = -1;
   private Accumulator accumulator;
   private Frames.Span covered = new Frames.Span(-1, -1);
   private boolean changed;
@@ -108,11 +111,13 @@ private long begunRow = -1;
   public @Nullable Object value() {
     if (changed) {
       Accumulator whole = accumulator;
-if (suffixes != null) {
-whole = newAccumulator();
-whole.merge(GROUPS, suffixes.select(new int[] {(int) (frameStart - pivot) + suffixes.size()}, 1));
-whole.merge(GROUPS, state(accumulator, 0)); }
-result = whole.result(0);
+      if (suffixes != null) {
+        whole = newAccumulator();
+        whole.merge(
+            GROUPS, suffixes.select(new int[] {(int) (frameStart - pivot) + suffixes.size()}, 1));
+        whole.merge(GROUPS, state(accumulator, 0));
+      }
+      result = whole.result(0);
       changed = false;
     }
     row.addWork(accumulator.bytes() / Long.BYTES);
@@ -121,19 +126,29 @@ result = whole.result(0);
 
   @Override
   public long bytes() {
-    return accumulator.bytes() + (long) blockStates.size() * BYTES_PER_BLOCK + (suffixes == null ? 0 : suffixes.toBlock().getRetainedSizeInBytes());
+    return accumulator.bytes()
+        + (long) blockStates.size() * BYTES_PER_BLOCK
+        + (suffixes == null ? 0 : suffixes.toBlock().getRetainedSizeInBytes());
   }
 
   private void begin(List<Frames.Span> frame) {
     Frames.Span first = frame.getFirst();
-if (slides(frame)) {
-frameStart = first.start(); changed = true;
-if (first.end() > covered.end()) { missing.add(new Frames.Span(covered.end(), first.end())); }
-covered = new Frames.Span(pivot, first.end());
-return; }
-boolean grows = suffixes == null &&
-        frame.size() == 1 && first.start() == covered.start() && first.end() >= covered.end();
-    suffixes = null; changed = !grows || first.end() > covered.end();
+    if (slides(frame)) {
+      frameStart = first.start();
+      changed = true;
+      if (first.end() > covered.end()) {
+        missing.add(new Frames.Span(covered.end(), first.end()));
+      }
+      covered = new Frames.Span(pivot, first.end());
+      return;
+    }
+    boolean grows =
+        suffixes == null
+            && frame.size() == 1
+            && first.start() == covered.start()
+            && first.end() >= covered.end();
+    suffixes = null;
+    changed = !grows || first.end() > covered.end();
     if (!grows) {
       accumulator = newAccumulator();
     }
@@ -142,30 +157,60 @@ boolean grows = suffixes == null &&
         missing.add(span);
       }
     }
-    forgetBlocksBefore(first.start()); covered = first; }
+    forgetBlocksBefore(first.start());
+    covered = first;
+  }
 
-private void forgetBlocksBefore(long start) { blockStates.headMap(start).clear(); }
+  private void forgetBlocksBefore(long start) {
+    blockStates.headMap(start).clear();
+  }
 
-/** Whether the frame is long and moving on, and so is served from suffixes, which it may renew. */
-private boolean slides(List<Frames.Span> frame) {
-Frames.Span span = frame.getFirst();
-if (stateType == null || frame.size() > 1 || span.size() < BLOCK_ROWS || span.end() < covered.end()) { return false; }
-if (suffixes != null && span.start() >= pivot - suffixes.size() && span.start() < pivot) { return true; }
-long step = span.start() - (suffixes == null ? covered.start() : frameStart);
-if (covered.start() < 0 || step <= 0 || step > BLOCK_ROWS / 4 || types.stream().anyMatch(type -> type.layout() == Layout.ARRAY || Category.of(type) == Category.STRING)) { return false; }
-int count = (int) Math.min(span.size(), MOST_SUFFIXES);
-pivot = span.start() + count;
-Accumulator each = newAccumulator(); each.growTo(count);
-for (int i = count - 1; i >= 0; i--) {
-Accumulator one = newAccumulator(); addRows(one, span.start() + i, span.start() + i + 1);
-int[] group = {i};
-each.merge(group, state(one, 0));
-if (i + 1 < count) { each.merge(group, state(each, i + 1)); } }
-suffixes = Vector.of(stateType, each.states(stateType, 0, count));
-accumulator = newAccumulator(); covered = new Frames.Span(pivot, pivot); forgetBlocksBefore(pivot);
-return true; }
+  /**
+   * Whether the frame is long and moving on, and so is served from suffixes, which it may renew.
+   */
+  private boolean slides(List<Frames.Span> frame) {
+    Frames.Span span = frame.getFirst();
+    if (stateType == null
+        || frame.size() > 1
+        || span.size() < BLOCK_ROWS
+        || span.end() < covered.end()) {
+      return false;
+    }
+    if (suffixes != null && span.start() >= pivot - suffixes.size() && span.start() < pivot) {
+      return true;
+    }
+    long step = span.start() - (suffixes == null ? covered.start() : frameStart);
+    if (covered.start() < 0
+        || step <= 0
+        || step > BLOCK_ROWS / 4
+        || types.stream()
+            .anyMatch(
+                type -> type.layout() == Layout.ARRAY || Category.of(type) == Category.STRING)) {
+      return false;
+    }
+    int count = (int) Math.min(span.size(), MOST_SUFFIXES);
+    pivot = span.start() + count;
+    Accumulator each = newAccumulator();
+    each.growTo(count);
+    for (int i = count - 1; i >= 0; i--) {
+      Accumulator one = newAccumulator();
+      addRows(one, span.start() + i, span.start() + i + 1);
+      int[] group = {i};
+      each.merge(group, state(one, 0));
+      if (i + 1 < count) {
+        each.merge(group, state(each, i + 1));
+      }
+    }
+    suffixes = Vector.of(stateType, each.states(stateType, 0, count));
+    accumulator = newAccumulator();
+    covered = new Frames.Span(pivot, pivot);
+    forgetBlocksBefore(pivot);
+    return true;
+  }
 
-private Vector state(Accumulator source, int group) { return new ConstantVector(requireNonNull(stateType), source.state(group), 1); }
+  private Vector state(Accumulator source, int group) {
+    return new ConstantVector(requireNonNull(stateType), source.state(group), 1);
+  }
 
   /** Adds a block or some rows from the start of the span, and returns how many rows that was. */
   private long addFirstOf(Frames.Span span) {

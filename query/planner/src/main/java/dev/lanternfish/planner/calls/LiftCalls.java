@@ -68,7 +68,10 @@ public final class LiftCalls {
 
   private Lifted liftTerms(Rel.Unary node, Lifted input) {
     List<Assignment> drawn = new ArrayList<>();
-    Rel steady = Rels.mapTerms(node, term -> Terms.hasCalls(term) ? drawOnce(term, drawn) : term);
+    Rel steady =
+        Rels.mapTerms(
+            node,
+            term -> Terms.hasCalls(term) ? NumberArms.apply(drawOnce(term, drawn), drawn) : term);
     Rel rows = Rels.compute(input.rel, drawn);
     CallChain chain =
         new CallChain(
