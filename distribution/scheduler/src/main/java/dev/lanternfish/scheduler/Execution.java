@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler;
 
 import dev.lanternfish.core.SqlException;
 import io.trino.spi.Page;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A running plan. One thread reads it; any may cancel it or ask for its figures. */
@@ -28,6 +29,11 @@ public interface Execution extends AutoCloseable {
 
   /** The figures so far. They can still be read after {@link #close}. */
   ExecutionStats stats();
+
+  /** How long its calls were held back only by the slack that a LIMIT allows. */
+  default Duration slackWait() {
+    return Duration.ZERO;
+  }
 
   /** Stops whatever still runs. */
   @Override

@@ -55,7 +55,7 @@ final class Placement {
             statement.context,
             statement.callsModels(),
             reserve,
-            statement.limitSlack / 2,
+            statement.predicateSlack,
             tasks);
     return isLocal()
         ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What all the attempts at one plan share. */
@@ -32,6 +33,10 @@ final class Statement {
   private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(15);
   private static final Duration QUERY_STORE_PATIENCE = Duration.ofSeconds(4);
   private static final Duration JOB_STORE_PATIENCE = Duration.ofSeconds(10);
+
+  /** Hedges get half of a LIMIT's slack, but no more than this and an eighth of it. */
+  private static final int HEDGE_SLACK = 128;
+
   private static final int JOB_LOSSES = 10;
   private static final int QUERY_LOSSES = 5;
 
@@ -50,7 +55,9 @@ final class Statement {
   volatile boolean replayable;
 
   /** The LIMIT promise's W x B, which model predicates and hedges share. */
-  final long limitSlack;
+  final long predicateSlack;
+
+  private final long hedgeSlack;
 
   /** Completes when it ends, however it does. */
   final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
@@ -73,10 +80,12 @@ final class Statement {
     this.plan = plan;
     this.context = context;
     this.rows = rows;
-    this.history = new LimitHistory(FirstInputs.of(plan), new KeptAnswers());
+    this.history = new LimitHistory(FirstInputs.of(plan), new KeptAnswers(), new LongAdder());
     this.replayable = !readsCoordinatorRows();
     this.workers = new Workers(node.cluster().membership(), scheduler.cutOffFromStore);
-    this.limitSlack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
+    long slack = (long) Math.max(1, workers.usable().size()) * context.models().subBatch();
+    this.hedgeSlack = Math.min(Math.ceilDiv(slack, 2), HEDGE_SLACK + slack / 8);
+    this.predicateSlack = slack - hedgeSlack;
   }
 
   /** Finds its splits, grants its lease, and starts its books. Blocks. */
@@ -93,7 +102,7 @@ final class Statement {
     }
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
-      calls = node.calls().open(context, limited ? Math.ceilDiv(limitSlack, 2) : Long.MAX_VALUE);
+      calls = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
     }
   }
 

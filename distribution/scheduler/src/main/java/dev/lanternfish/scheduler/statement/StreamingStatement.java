@@ -14,6 +14,7 @@ import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.Failure;
 import io.trino.spi.Page;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -199,6 +200,11 @@ final class StreamingStatement implements Execution {
   @Override
   public void cancel(SqlException reason) {
     cancelled.complete(reason);
+  }
+
+  @Override
+  public Duration slackWait() {
+    return Duration.ofNanos(statement.history.slackWaitNanos().sum());
   }
 
   @Override

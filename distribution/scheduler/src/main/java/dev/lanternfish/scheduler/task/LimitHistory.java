@@ -4,11 +4,17 @@ import dev.lanternfish.exec.call.FirstInput;
 import dev.lanternfish.exec.call.KeptAnswers;
 import dev.lanternfish.plan.ModelCall;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
-/** What a statement keeps from one attempt to the next, so that its LIMITs are paid for once. */
-public record LimitHistory(Map<ModelCall, FirstInput> firstInputs, KeptAnswers answers) {
+/**
+ * What a statement keeps from one attempt to the next, so that its LIMITs are paid for once.
+ *
+ * @param slackWaitNanos how long only the slack has held its calls back
+ */
+public record LimitHistory(
+    Map<ModelCall, FirstInput> firstInputs, KeptAnswers answers, LongAdder slackWaitNanos) {
   public static LimitHistory none() {
-    return new LimitHistory(Map.of(), new KeptAnswers());
+    return new LimitHistory(Map.of(), new KeptAnswers(), new LongAdder());
   }
 
   public void clear() {

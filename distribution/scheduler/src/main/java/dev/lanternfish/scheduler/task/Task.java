@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ final class Task {
   private final TaskEdges edges;
   private final @Nullable PieceEdges piece;
   private final Reservation keptAnswersMemory;
-  private final CallCounters counters = new CallCounters();
+  private final CallCounters counters;
   private final RowIdOperators rowIds;
   private final Queue<ModelCaller> callers = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -61,6 +62,11 @@ final class Task {
   Task(TaskSpec spec, Site site) {
     this.spec = spec;
     this.site = site;
+    counters =
+        new CallCounters(
+            site.ties() instanceof RootTies ties
+                ? ties.history().slackWaitNanos()
+                : new LongAdder());
     Assignment assignment = site.assignment();
     TaskMemory memory =
         site.node()

@@ -4,6 +4,7 @@ import dev.lanternfish.core.model.Answer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /** What a task's call operators have done so far. Any thread may read it. */
 public final class CallCounters {
@@ -12,6 +13,19 @@ public final class CallCounters {
   private final AtomicLong waitingOperators = new AtomicLong();
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
+
+  private final LongAdder slackWaitNanos;
+
+  /**
+   * @param slackWaitNanos receives the time for which only a LIMIT's slack held rows back
+   */
+  public CallCounters(LongAdder slackWaitNanos) {
+    this.slackWaitNanos = slackWaitNanos;
+  }
+
+  void waitedForSlack(long nanos) {
+    slackWaitNanos.add(nanos);
+  }
 
   /** The answers that became NULL, by reason. */
   public synchronized Map<Answer.Reason, Long> failedRows() {

@@ -47,6 +47,8 @@ final class CallOperator implements Operator {
   /** Once waiting rows hold this much memory, the long columns of further ones wait on disk. */
   private static final long SPOOL_BEYOND_BYTES = 4 << 20;
 
+  private static final long LONGEST_TURN_NANOS = 200_000_000;
+
   private static final BitSet NO_STEPS = new BitSet();
 
   private final ModelCall node;
@@ -79,6 +81,7 @@ final class CallOperator implements Operator {
   private long waitingBytes;
   private long bytesPerRow;
   private boolean waitsForQuota;
+  private long lookedAt;
   private boolean working;
   private CompletableFuture<?> blocked = NOT_BLOCKED;
   private CompletableFuture<?> nextRaise = NOT_BLOCKED;
@@ -148,7 +151,11 @@ final class CallOperator implements Operator {
       limitWindow = null;
     } else if (limitWindow != null) {
       limitWindow.stragglers(now).forEach(asker::hedge);
+      // A longer gap is the reader's doing.
+      counters.waitedForSlack(
+          limitWindow.slackBinds() ? Math.min(now - lookedAt, LONGEST_TURN_NANOS) : 0);
     }
+    lookedAt = now;
     long allowed = wantedRows() - outputRows;
     Page page = allowed > 0 ? exit.take(allowed) : null;
     outputRows += page == null ? 0 : page.getPositionCount();

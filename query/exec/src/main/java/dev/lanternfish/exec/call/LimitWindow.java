@@ -47,6 +47,7 @@ final class LimitWindow {
   /** The dropped rows that were needed. They alone are free of the slack. */
   private long droppedNeeded;
 
+  private boolean slackBinds;
   private double waits;
   private double squaredWaits;
 
@@ -94,9 +95,15 @@ final class LimitWindow {
       double enough =
           lacking > 0 ? Math.max(FEWEST_ROWS, lacking * (1 + MARGIN * dropsPerPass)) : 0;
       long promising = started - kept - dropped - overdue.size();
+      slackBinds = slack > 0 && ceiling == slack && enough - promising > allowed + promising;
       allowed = Math.min(allowed, (long) enough - promising);
     }
     return Math.max(0, allowed);
+  }
+
+  /** Whether, at the last look, more slack would have let twice as many rows be under way. */
+  boolean slackBinds() {
+    return slackBinds;
   }
 
   /**

@@ -39,6 +39,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ class CallOperatorTest {
   static final Model MODEL = modelAt("g");
 
   private final AtomicLong scanned = new AtomicLong();
-  private final CallCounters counters = new CallCounters();
+  private final CallCounters counters = new CallCounters(new LongAdder());
   private final FakeCaller caller = new FakeCaller(CallOperatorTest::answer);
   private ModelSettings settings = ModelSettings.DEFAULT;
   private LongFunction<String> body = Long::toString;

@@ -66,6 +66,20 @@ class LimitWindowTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"8, true", "8000, false"})
+  void itKnowsWhenTheSlackIsWhatHoldsItBack(long slack, boolean binds) {
+    LimitWindow window = new LimitWindow(false, true, slack);
+    for (int key = 0; key < 100; key++) {
+      WaitingRow row = new WaitingRow(key);
+      window.started(row, 0);
+      row.decide(WaitingRow.Fate.DROPPED);
+      window.decided(row, 1);
+    }
+    window.room(10, 2);
+    assertThat(window.slackBinds()).isEqualTo(binds);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "false, 100, 0.01, 640, 8",
     "true, 20, 0.01, 640, 8",

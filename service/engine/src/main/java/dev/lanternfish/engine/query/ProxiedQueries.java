@@ -3,7 +3,6 @@ package dev.lanternfish.engine.query;
 import dev.lanternfish.engine.proxy.Passes;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.proxy.StatementProxies;
-import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.PlannedQuery;
 import io.trino.spi.Page;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ record ProxiedQueries(Scope scope, Passes passes) {
     if (plan.proxySites().isEmpty()) {
       return start.apply(plan);
     }
-    StatementProxies proxies = proxies(this::remark);
+    StatementProxies proxies = proxies(scope::remark);
     RowStream rows = start.apply(proxies.prepare(plan));
     return new RowStream() {
       @Override
@@ -41,11 +40,6 @@ record ProxiedQueries(Scope scope, Passes passes) {
     List<String> lines = new ArrayList<>(plan.explain());
     proxies(lines::add).explain(plan);
     return lines;
-  }
-
-  void remark(String remark) {
-    scope.activity().remark(remark);
-    scope.caller().notice(Notice.of(remark));
   }
 
   private StatementProxies proxies(Consumer<String> remarks) {

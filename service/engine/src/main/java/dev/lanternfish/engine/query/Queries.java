@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
   private static final int BULK_ROWS = 1000;
+  private static final int NOTABLE_SECONDS = 3;
 
   private final Scope scope;
 
@@ -111,7 +112,7 @@ public final class Queries {
     try {
       start(plan, inputs).forEach(keep);
     } catch (StatementProxies.Refuted refuted) {
-      proxied().remark(refuted.getMessage() + "; starting again without it");
+      scope.remark(refuted.getMessage() + "; starting again without it");
       rows.clear();
       execute(plan, inputs, false).forEach(keep);
     }
@@ -190,6 +191,12 @@ public final class Queries {
         Page page = execution.nextPage();
         if (page == null) {
           activity.detach();
+          long seconds = execution.slackWait().toSeconds();
+          if (seconds >= NOTABLE_SECONDS) {
+            scope.remark(
+                "for %d s, the LIMIT's bound on spare calls kept this query from asking about more rows at once; a larger model_sub_batch makes it faster"
+                    .formatted(seconds));
+          }
         }
         return page;
       }

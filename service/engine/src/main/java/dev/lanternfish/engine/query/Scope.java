@@ -75,6 +75,12 @@ public record Scope(
                 Keyspace.RELATIONS, relation.key(), update.apply(catalog.latest(relation))));
   }
 
+  /** Tells the client how the statement runs, and keeps that with its plan. */
+  void remark(String remark) {
+    activity.remark(remark);
+    caller.notice(Notice.of(remark));
+  }
+
   /** Whether IF NOT EXISTS applies, in which case the client is told. */
   public boolean skipsExisting(boolean ifNotExists, Keyspace<?> space, String name) {
     return skips(ifNotExists && catalog().contains(space, name), () -> space.duplicate(name));
