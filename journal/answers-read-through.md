@@ -29,6 +29,7 @@ Only the last was built. The others were settled by arithmetic, for a cold job o
   not know of the merge. A series is what one spool file becomes, and its parts and their merger share its number. The old names already had a random
   number in that place, so each old file is a series of one.
 - **Loading does not read before it writes.** A place is encoded so that the newer sorts higher, and RocksDB's `max` merge keeps the right one.
+  Through the write buffer, 3.5 million fingerprints still took 12 to 15 s, against a goal of 15 s for recovering from a wipe. Sorted in batches and handed over as finished files, they take 4 s.
 - **No rule for how much to read on a hit.** One entry is right for a stray hit and the whole file for a replay. A read takes the shards that are waiting,
   bridges gaps under 256 kB, and keeps all that it passes. Look-ups that queue behind a read make the next one larger, so a replay soon reads whole files.
 - **Damage.** Every record has a length and a checksum, and a scan finds the next sound one. A reader that meets anything odd scans the whole file.
@@ -55,7 +56,7 @@ that we meant to run, for lack of disk.
 
 At 50 requests/s the old rule gave one owner everything. All eight workers filled their disks here.
 
-Small answers cost the same CPU as before, except after a wipe, when each is indexed first and restored later. 841,000 answers on two workers, one run each, side by side on an overloaded machine:
+Small answers cost the same CPU as before, except after a wipe, when each is indexed first and restored later. 841,000 answers on two workers, one run each, side by side on an overloaded machine, before the index was loaded in batches:
 
 | CPU, s | cold job | second run | after a wipe, on new JVMs |
 |---|---|---|---|

@@ -2,9 +2,9 @@ package dev.lanternfish.calls.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.wire.CallKey;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,8 +23,10 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -31,6 +34,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -56,6 +60,21 @@ final class AnswerIndex implements AutoCloseable {
   private static final int HASHED_KEY_BYTES = Long.BYTES + 1 + Long.BYTES;
   private static final int BYTES_PER_BUCKET = 128;
   private static final int BLOOM_BITS_PER_KEY = 10;
+
+  private static final int LEAST_INGESTED = 20_000;
+
+  /** An answer that a segment has. */
+  record Addition(long fingerprint, long storedAtMillis, Segment.Name segment) {
+    private static final Comparator<Addition> KEY_THEN_NEWEST =
+        (one, other) ->
+            one.fingerprint == other.fingerprint
+                ? Long.compare(other.storedAtMillis, one.storedAtMillis)
+                : Long.compareUnsigned(one.fingerprint, other.fingerprint);
+
+    private Place place() {
+      return Place.inStore(storedAtMillis, segment.series(), segment.expiresAtMillis());
+    }
+  }
 
   private interface Work<T> {
     T on(RocksDB db) throws RocksDBException;
@@ -152,18 +171,42 @@ final class AnswerIndex implements AutoCloseable {
         });
   }
 
-  /** Adds what a segment has, except where a newer answer or a local copy is known. */
-  void add(long shelf, Segment.Name segment, List<Fingerprint> fingerprints) {
-    for (List<Fingerprint> some : Lists.partition(fingerprints, 4096)) {
-      write(
-          batch -> {
-            for (Fingerprint each : some) {
-              var place =
-                  Place.inStore(each.storedAtMillis(), segment.series(), segment.expiresAtMillis());
-              batch.merge(key(shelf, each.bits()), place.encode());
-            }
-          });
+  /** Adds what segments have, except where a newer answer or a local copy is known. */
+  void add(long shelf, List<Addition> additions) {
+    if (additions.size() >= LEAST_INGESTED) {
+      use(db -> ingest(db, shelf, additions), false);
+      return;
     }
+    write(
+        batch -> {
+          for (Addition each : additions) {
+            batch.merge(key(shelf, each.fingerprint()), each.place().encode());
+          }
+        });
+  }
+
+  /** Sorting here and handing over a finished file is quicker than flushing the write buffer. */
+  private synchronized boolean ingest(RocksDB db, long shelf, List<Addition> additions)
+      throws RocksDBException {
+    List<Addition> sorted = new ArrayList<>(additions);
+    sorted.sort(Addition.KEY_THEN_NEWEST);
+    String file = path + ".incoming";
+    // After a crash it may be a second name of a file in the index.
+    var _ = new File(file).delete();
+    try (var environment = new EnvOptions();
+        var writer = new SstFileWriter(environment, options);
+        var how = new IngestExternalFileOptions()) {
+      writer.open(file);
+      for (int i = 0; i < sorted.size(); i++) {
+        Addition each = sorted.get(i);
+        if (i == 0 || each.fingerprint() != sorted.get(i - 1).fingerprint()) {
+          writer.merge(key(shelf, each.fingerprint()), each.place().encode());
+        }
+      }
+      writer.finish();
+      db.ingestExternalFile(List.of(file), how.setMoveFiles(true));
+    }
+    return true;
   }
 
   /** An answer that version 1 kept on this disk, and may never have copied to the store. */

@@ -1,11 +1,15 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.answers.AnswerIndex.Addition;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
@@ -16,12 +20,16 @@ import org.slf4j.LoggerFactory;
 final class SegmentLoader implements ShelfGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
+  private static final int ADDITIONS_AT_ONCE = 400_000;
 
   /** A segment can be merged away between the listing and the read, so a pass may well fail. */
   private static final int QUICK_PASSES = 3;
 
   private static final int MOST_PASSES = 120;
   private static final Duration REST = Duration.ofSeconds(2);
+
+  /** Each fingerprint's bits and time, packed, since many reads wait at once. */
+  private record Read(Segment.Name segment, ImmutableLongArray pairs) {}
 
   private final ObjectStore store;
   private final AnswerIndex index;
@@ -75,31 +83,66 @@ final class SegmentLoader implements ShelfGate.Loader {
               .filter(each -> !missing(shards, index.taken(shelf, each.name())).isEmpty())
               .toList();
       segmentsLeft.set(unread.size());
-      return !unread.stream()
-          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> load(each, shards)))
-          .toList()
-          .contains(false);
+      Batch batch = new Batch(shards);
+      unread.stream()
+          .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
+          .flatMap(Optional::stream)
+          .forEach(batch::add);
+      batch.flush();
+      return segmentsLeft.get() == 0;
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
       return false;
     }
   }
 
-  private boolean load(Listed segment, BitSet shards) {
+  private Optional<Read> read(Listed segment, BitSet shards) {
     if (closed) {
-      return false;
+      return Optional.empty();
     }
     try {
-      BitSet taken = index.taken(shelf, segment.name());
+      var pairs = ImmutableLongArray.builder();
       new SegmentReader(store, segment.file())
-          .fingerprints(missing(shards, taken), some -> index.add(shelf, segment.name(), some));
-      taken.or(shards);
-      index.noteTaken(shelf, segment.name(), taken);
-      segmentsLeft.decrementAndGet();
-      return true;
+          .fingerprints(
+              missing(shards, index.taken(shelf, segment.name())),
+              some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis())));
+      return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
-      return false;
+      return Optional.empty();
+    }
+  }
+
+  /** Gathers many segments, since the index takes a large batch fastest. */
+  private final class Batch {
+    private final BitSet shards;
+    private final List<Addition> additions = new ArrayList<>();
+    private final List<Segment.Name> segments = new ArrayList<>();
+
+    Batch(BitSet shards) {
+      this.shards = shards;
+    }
+
+    void add(Read read) {
+      for (int i = 0; i < read.pairs().length(); i += 2) {
+        additions.add(new Addition(read.pairs().get(i), read.pairs().get(i + 1), read.segment()));
+      }
+      segments.add(read.segment());
+      segmentsLeft.decrementAndGet();
+      if (additions.size() >= ADDITIONS_AT_ONCE) {
+        flush();
+      }
+    }
+
+    void flush() {
+      index.add(shelf, additions);
+      for (Segment.Name segment : segments) {
+        BitSet taken = index.taken(shelf, segment);
+        taken.or(shards);
+        index.noteTaken(shelf, segment, taken);
+      }
+      additions.clear();
+      segments.clear();
     }
   }
 

@@ -20,6 +20,8 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 
 class AnswerStoreTest {
@@ -109,13 +111,16 @@ class AnswerStoreTest {
     }
   }
 
-  @Test
-  void theNewestAnswerWinsInWhateverOrderSegmentsAreLoaded() {
-    Entry old = samples.entries(1, 100).getFirst();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30_000})
+  void theNewestAnswerWinsInWhateverOrderSegmentsAreLoaded(int count) {
+    List<Entry> entries = samples.entries(count, 10);
+    Entry old = entries.getFirst();
     var fresh = List.of(Entry.of(old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1])));
     stored(fresh);
-    stored(List.of(old));
+    stored(entries);
     assertThat(foundByANewWorker(fresh)).isEqualTo(fresh);
+    assertThat(foundByANewWorker(entries)).isEqualTo(entries.subList(1, count));
   }
 
   @Test
