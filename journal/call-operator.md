@@ -4,6 +4,8 @@ Rows leave one at a time, as their answers come. That was settled before any cod
 requests/s with 1% of calls taking 20 to 40 s, a full quota holds 9,400 rows if they leave singly, 74,000 if they leave
 16 at a time, and 572,000 by the 1,024. The batched forms were not built.
 
+[A backlog of unsent calls](idle-permits-pull-rows.md) has since replaced the window described here.
+
 The open question was how many rows an operator should have waiting. All runs below are single runs on a shared 32-core
 machine under other load, so only large gaps mean anything.
 
