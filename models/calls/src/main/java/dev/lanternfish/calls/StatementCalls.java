@@ -4,7 +4,7 @@ import dev.lanternfish.core.model.CallStats;
 import java.util.Map;
 import java.util.Optional;
 
-/** A statement's spending across the cluster. While it runs, the figures lag by about 200 ms. */
+/** A statement's spending across the cluster. While it runs, the figures lag by 200 to 600 ms. */
 public interface StatementCalls extends AutoCloseable {
   /** By call site id. */
   Map<Integer, CallStats> bySite();

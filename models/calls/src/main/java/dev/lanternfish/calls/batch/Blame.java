@@ -51,6 +51,7 @@ final class Blame {
 
   private final Deque<Verdict> unheard = new ArrayDeque<>();
   private long failedRows;
+  private String lastFailure = "";
 
   Blame(Loop loop, Calls calls, Evidence evidence, Runnable onChange) {
     this.loop = loop;
@@ -187,8 +188,13 @@ final class Blame {
       }
       unheard.add(new Verdict(call, failure));
       failedRows++;
+      lastFailure = failure.message();
       onChange.run();
     }
+  }
+
+  String lastFailure() {
+    return lastFailure;
   }
 
   long failedRows() {

@@ -165,7 +165,7 @@ final class Monitor {
         0);
   }
 
-  Health health(long failedRows, boolean waiting, long now) {
+  Health health(long failedRows, String lastFailure, boolean waiting, long now) {
     Health.Trouble trouble = waiting ? trouble(now) : null;
     String cause = trouble == null ? null : trouble.describe();
     if (cause != null && logged == null) {
@@ -177,6 +177,7 @@ final class Monitor {
         replies,
         failedRows,
         evidence.failedInARow(),
+        lastFailure,
         check,
         waiting && trouble == null,
         trouble);

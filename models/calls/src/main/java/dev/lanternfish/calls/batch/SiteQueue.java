@@ -196,7 +196,8 @@ public final class SiteQueue {
 
   private Health health() {
     long now = loop.nanos();
-    Health health = monitor.health(blame.failedRows(), calls.anyWaiting(), now);
+    Health health =
+        monitor.health(blame.failedRows(), blame.lastFailure(), calls.anyWaiting(), now);
     return closed || isFailingOver(now) ? health.retired() : health;
   }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.flight;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
@@ -173,13 +174,15 @@ final class InboundLane {
       return requireNonNull(interest);
     }
 
-    /** The asker tops up its queue by these, so they are urgent when little is queued. */
+    /**
+     * The asker tops up its queue by these, so they are urgent once they are as many as are queued.
+     */
     @Override
     void departed() {
       if (!hasDeparted) {
         hasDeparted = true;
         departed++;
-        flushLink(++heldDepartures, asks.size() - departed);
+        flushLink(++heldDepartures, Flusher.URGENT_SHARE * (asks.size() - departed));
       }
     }
 

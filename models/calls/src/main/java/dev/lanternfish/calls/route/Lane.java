@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -83,9 +84,13 @@ final class Lane implements PendingCall.Place {
     wake();
   }
 
+  /** Calls may wait for company while the owner has many open, and more than these to send. */
   private void wake() {
     if (!unsent.isEmpty() && sent.size() < window) {
-      wire.schedule(this, unsent.size(), sent.size() - departed);
+      wire.schedule(
+          this,
+          unsent.size(),
+          Math.min(sent.size(), Flusher.URGENT_SHARE * (sent.size() - departed)));
     }
   }
 

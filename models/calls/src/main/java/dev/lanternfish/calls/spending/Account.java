@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Account {
   private static final int MOST_REQUESTS_AHEAD = 1024;
+  private static final int QUICK_ROUNDS = 25;
+  private static final int ROUNDS_PER_SLOW_REPORT = 3;
 
   /** The owner's side of the statement. */
   public interface Spender {
@@ -49,6 +51,7 @@ public final class Account {
   private long reservedTokens;
   private double reservedCost;
   private int open;
+  private long rounds;
   private Amount latestRequest = Amount.ZERO;
   private @Nullable Amount stuckOn;
   private boolean underLimit = true;
@@ -172,6 +175,14 @@ public final class Account {
         ceiling == null ? committed : ceiling,
         needed == null ? wanted : wanted.max(needed),
         needed);
+  }
+
+  /** Whether a round may pass without its report, since only the figures would be later for it. */
+  boolean skipsRound() {
+    return ++rounds > QUICK_ROUNDS
+        && rounds % ROUNDS_PER_SLOW_REPORT != 0
+        && ceiling == null
+        && !ended;
   }
 
   /** An account that waits for something keeps reporting, since the ledger judges by time too. */

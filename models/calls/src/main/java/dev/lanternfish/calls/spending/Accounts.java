@@ -115,6 +115,7 @@ public final class Accounts {
 
   private void reportAll() {
     unsettled.stream()
+        .filter(account -> !account.skipsRound())
         .map(account -> account.statement().coordinator())
         .distinct()
         .toList()

@@ -16,10 +16,11 @@ public record Health(
     long replies,
     long failedRows,
     long failedInARow,
+    String lastFailure,
     Check check,
     boolean busy,
     @Nullable Trouble trouble) {
-  public static final Health IDLE = new Health(0, 0, 0, 0, Check.NONE, false, null);
+  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, false, null);
 
   /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
   boolean isPending() {
@@ -28,7 +29,7 @@ public record Health(
 
   /** Only its counts still matter. */
   public Health retired() {
-    return new Health(answers, replies, failedRows, 0, Check.NONE, false, null);
+    return new Health(answers, replies, failedRows, 0, "", Check.NONE, false, null);
   }
 
   /** The test of a question whose rows all fail. One that passes counts as an answer. */

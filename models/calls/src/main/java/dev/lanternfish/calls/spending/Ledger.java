@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** One statement's accounts on all nodes, as its coordinator last heard of them. */
 final class Ledger {
   /**
-   * An owner that waits for anything reports five times a second, so a silent one is gone or idle.
+   * An owner that waits for anything reports at least every 600 ms, so a silent one is gone or
+   * idle.
    */
   private static final long SILENCE = SECONDS.toNanos(3);
 

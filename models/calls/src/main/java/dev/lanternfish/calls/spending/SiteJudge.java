@@ -2,6 +2,7 @@ package dev.lanternfish.calls.spending;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -63,8 +64,9 @@ final class SiteJudge {
     answers = allAnswers;
     inDoubt = failedInARow - failedRowsForgiven >= FAILED_ROWS_BEFORE_DOUBT;
     if (inDoubt && isHopeless(live)) {
-      return "%d inputs in a row failed, so the fault is taken to be the model's or the question's"
-          .formatted(failedInARow);
+      Health worst = Collections.max(live, Comparator.comparingLong(Health::failedInARow));
+      return "%d inputs in a row failed, so the model or the question is at fault: %s"
+          .formatted(failedInARow, worst.lastFailure());
     }
     if (news.trouble() instanceof Health.Trouble own && own.refusedProbes() > 0) {
       refusedProbesByWorker.put(worker, own.refusedProbes());

@@ -15,7 +15,7 @@ import java.util.Set;
  */
 public final class Flusher {
   private static final long LINGER = MILLISECONDS.toNanos(100);
-  private static final int URGENT_SHARE = 8;
+  public static final int URGENT_SHARE = 8;
 
   /** Something that holds frames back. */
   public interface Flushable {

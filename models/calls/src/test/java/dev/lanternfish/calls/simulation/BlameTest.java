@@ -181,7 +181,7 @@ class BlameTest extends Simulated {
     gateway.cutsEveryAnswer = true;
 
     assertThat(world.job(rows("row", 120)).finish().error)
-        .hasMessageContaining("inputs in a row failed");
+        .hasMessageContainingAll("inputs in a row failed", "cut off");
     assertThat(world.job(rows("more", 100_000)).finish().error).hasMessageContaining("in a row");
     assertThat(gateway.arrivals).hasSizeLessThan(2000);
   }

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -39,6 +40,9 @@ final class Http2Codec extends Http2ConnectionHandler {
       return connection(state)
           .frameListener(listener)
           .initialSettings(settings)
+          // Each request has another length, which would only churn the header table.
+          .headerSensitivityDetector(
+              (name, _) -> HttpHeaderNames.CONTENT_LENGTH.contentEquals(name))
           .gracefulShutdownTimeoutMillis(0)
           .encoderEnforceMaxRstFramesPerWindow(0, 0)
           .decoderEnforceMaxRstFramesPerWindow(0, 0)
