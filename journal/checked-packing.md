@@ -24,6 +24,10 @@ I took 64, and audits that start at 1 in 16 and thin out to 1 in 500. The price 
 gets about 49 wrong answers past. A late change is caught slowly at 1 in 500, so one odd packed answer brings 48 audits. That
 burst is skipped when single answers are odd half as often too; otherwise a noisy model would keep setting it off.
 
+Other rows wait during a trial. At first only two packs' worth could be out once the first 64 were in, which I took for
+thrift. With 5% noise a trial needs about a thousand rows, and 600,000 labels took 44 s where an exact model's took 13. The
+allowance now grows with the rows checked: 21 and 17 s. (Three workers, 4,000 requests/s, single runs on a busy machine.)
+
 ## Where it runs
 
 At each owner, with no messages. A verdict for the whole cluster would cost one trial in place of one for each owner, but needs a

@@ -63,7 +63,8 @@ Through nginx and Jetty, five cancels now cost a 4,000-row job under 0.2%.
 
 With one PING open at a time a request waited up to two round trips for its proof, and next door the PINGs had no limit
 at all. They now overlap, 10 ms apart. A rate alone does not satisfy Jetty, which counts frames as it reads them: a server that
-stalls for a second reads a burst. So at most ten are open, and at a distance they are spread over the round trip.
+stalls for a second reads a burst. So at most ten are open, and at a distance they are spread over the round trip. At 80 ms
+and 4,000 requests/s, 80,000 rows used 91.3% of the quota in steady state, and 98.8% with `min_round_trip` (one run each).
 
 ## Large replies
 

@@ -52,13 +52,13 @@ final class PackCheck {
 
   boolean isTrusted(double tolerance) {
     return !rejected
-        && checksWanted(tolerance) == 0
+        && checked >= Math.round(FIRST_CHECKS / tolerance)
         && harm() + DEVIATIONS_TO_TRUST * deviation() <= tolerance * checked;
   }
 
-  /** The fewest further checks after which it could be trusted. */
+  /** How many rows are worth having out on trial at once. A lasting doubt needs ever more. */
   int checksWanted(double tolerance) {
-    return (int) Math.max(0, Math.ceil(FIRST_CHECKS / tolerance - checked));
+    return (int) Math.max(Math.round(FIRST_CHECKS / tolerance) - checked, checked / 2);
   }
 
   /** How many rows of a trusted pack to check. */
