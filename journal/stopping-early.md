@@ -106,3 +106,29 @@ of each key without sorting by the key. Two `EXISTS` under `OR` still cost 24,31
   it would take about 7 s. That is the price of 4,055 calls and not 84,998 when groups do pass.
 - A predicate above temperature 0 inside `EXISTS` asked about its whole table, since a sample must be drawn before a join
   can repeat its row. A semi-join now comes first.
+
+## One demand in place of guesses
+The rules that rewrite a subquery row by row ran early, and guessed with thresholds whether pacing would later succeed. They, the pacing and
+EXPLAIN now call one function, which gives a node's demand on its input or the reason why there is none. The threshold of 20 rows for each one
+taken guarded against a cost that only `SearchTogether` has, and the one on ties against a slowness, so both went. A gate can now be paced by the
+next, since rows get an id without a sort. On 1,000 tickets with three notes each, `ORDER BY id`, two workers and a sub-batch of 2, one run each:
+
+| `WHERE` or join | calls at LIMIT 5, 50 and 51 before | after |
+|---|---|---|
+| a correlated count | 65, 681, 3,000 | 87, 690, 749 |
+| `LEFT JOIN` with a model in `ON` | 22, 160, 3,000 | 22, 160, 164 |
+| two `EXISTS` | 208, 1,315, 2,694 | 114, 834, 854 |
+| two `EXISTS` under `OR` | 2,464, 2,566, 2,566 | 61, 319, 323 |
+| `EXISTS` and `NOT IN` | 2,462, 2,680, 2,683 | 98, 816, 820 |
+| `EXISTS` and a count | 3,863 at each | 92, 604, 614 |
+| a subquery's first match, tested | 2,441 at each | 84, 609, 594 |
+| `LATERAL` with `GROUP BY` | 3,000 at each | 58, 283, 301 |
+
+Under an aggregate the count varies from run to run, with the step in which its read-ahead happens to end.
+
+The aim was also far less code, and that was missed: `planner/calls` is about as long as before. One mechanism could replace four rules: run the
+whole subquery for a batch of outer rows at a time, as a recursion runs its rounds. It was not built. Each batch would wait for its slowest
+call, and the inner table would have to fit on one node, so a count over 2 billion tickets would again ask about them all.
+
+Of five generated queries that made one to three more calls than PostgreSQL, one had a left join to groups that nothing read, which is now
+removed, and one no longer differs. In three the result is empty, and PostgreSQL never starts the second side of a join.
