@@ -54,3 +54,7 @@ SELECT count(*) FROM sales WHERE (id, shop) NOT IN (SELECT id, shop FROM sales W
 SELECT (nullif(id, 7), nullif(shop, 3)) IN (SELECT nullif(id, 44), nullif(shop, 6) FROM sales WHERE id % 2 = 0 AND id < 900), count(*) FROM sales WHERE id < 1000 GROUP BY 1
 SELECT CASE WHEN shop > 4 THEN nullif(id, 7) IN (SELECT dst FROM edges WHERE ai_summarize('a') <> '') END, count(*) FROM sales WHERE id < 300 GROUP BY 1
 SELECT count(*) FROM (SELECT id::real AS r FROM sales) a JOIN sales b ON r = b.id
+SELECT id > ALL (SELECT dst FROM edges), nullif(id, 3) < ANY (SELECT nullif(dst, 7) FROM edges), id <> ANY (SELECT 5 FROM edges), id <> ALL (SELECT dst FROM edges), id = ALL (SELECT 5 FROM edges), id >= ALL (SELECT dst FROM edges WHERE src < 0), count(*) FROM sales WHERE id < 400 GROUP BY 1, 2, 3, 4, 5, 6
+SELECT id FROM sales a WHERE id < 2000 AND NOT EXISTS (SELECT FROM sales b WHERE b.shop = a.shop AND b.id < a.id)
+SELECT nullif(amount, 5) >= ALL (SELECT nullif(amount, 1) FROM sales b WHERE b.shop = a.shop AND id < 3000), count(*) FROM sales a WHERE id < 1000 GROUP BY 1
+SELECT nullif(id, 3) = ANY (ARRAY(SELECT nullif(dst, 7) FROM edges)), id = ANY (ARRAY(SELECT dst FROM edges WHERE src < 0)), count(*) FROM sales WHERE id < 400 GROUP BY 1, 2

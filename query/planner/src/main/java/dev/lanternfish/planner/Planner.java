@@ -1,5 +1,7 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.subquery.CompareWithExtremes;
+
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -44,7 +46,7 @@ import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
-import dev.lanternfish.planner.subquery.CountsToExists;
+import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.Decorrelate;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
@@ -183,7 +185,7 @@ public final class Planner {
         everywhere(LowerValues::apply),
         everywhere(LowerSetOperations::apply),
         everywhere(LowerAggregates::apply),
-        everywhere(CountsToExists::apply),
+        everywhere(SimplifySubqueries::apply),
         everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
@@ -196,6 +198,7 @@ public final class Planner {
         everywhere(PushDownFilters::apply),
         rel -> NarrowShared.rowsAndColumns(rel, outputs),
         everywhere(new SplitRowMembership(estimator)::apply),
+ everywhere(new CompareWithExtremes(estimator)::apply),
         everywhere(SplitDistinctAggregates::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static dev.lanternfish.planner.Quillfield.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +101,20 @@ class PlanShapeTest {
                 "SELECT (SELECT count(*) FROM teams WHERE team_id < r) FROM (SELECT random() AS r FROM tickets) t"))
         .containsOnlyOnce("random()")
         .contains("shared rows 1 again");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock = """
+      SELECT 1 FROM tickets JOIN customers ON team::real = customer_id | HashJoin inner
+      SELECT 1 FROM tickets WHERE (id, team) NOT IN (SELECT customer_id, country FROM customers) | HashJoin mark on id = customer_id AND team = country
+      SELECT 1 FROM tickets WHERE id = ANY (ARRAY(SELECT customer_id FROM customers)) | semi on
+      SELECT 1 FROM tickets WHERE id > ALL (SELECT customer_id FROM customers) | min(customer_id), max(customer_id)
+      SELECT 1 FROM tickets t WHERE NOT EXISTS (SELECT FROM tickets WHERE team = t.team AND id > t.id) | min(id), max(id)
+      """)
+  void aSearchDoesNotTryEveryPair(String sql, String expected) {
+    assertThat(explain(sql)).contains(expected);
   }
 
   @Test

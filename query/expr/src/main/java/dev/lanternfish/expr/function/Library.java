@@ -1,5 +1,8 @@
 package dev.lanternfish.expr.function;
 
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.type.SqlType;
@@ -10,6 +13,11 @@ import java.util.List;
 /** A set of declared functions. It is filled once, and then only read. */
 public final class Library {
   private final ListMultimap<String, Overload> overloads = ArrayListMultimap.create();
+
+  private record Use(String name, List<SqlType> arguments) {}
+
+  /** Each rule of the planner, and each round of a recursion, resolves the same calls again. */
+  private final Cache<Use, Resolved> recent = CacheBuilder.newBuilder().maximumSize(2_000).build();
 
   /** Declares a scalar function that works a row at a time. {@link Overload} gives the notation. */
   public Overload add(String declaration, RowFunction function) {
@@ -56,7 +64,13 @@ public final class Library {
   }
 
   public Resolved resolve(String name, List<SqlType> arguments) {
-    return new Resolution(name, arguments).choose(overloads(name));
+    Use use = new Use(name, List.copyOf(arguments));
+    Resolved resolved = recent.getIfPresent(use);
+    if (resolved == null) {
+      resolved = new Resolution(name, use.arguments).choose(overloads(name));
+      recent.put(use, resolved);
+    }
+    return resolved;
   }
 
   private Overload put(Overload overload) {

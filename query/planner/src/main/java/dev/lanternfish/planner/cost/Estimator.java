@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Estimates the relations of one statement. */
 public final class Estimator {
   private static final double GENERATED_ROWS = 10;
+  private static final double FILE_PATH_BYTES = 100;
 
   private record Fetched(List<Integer> positions, TableStatistics statistics) {}
 
@@ -145,7 +146,10 @@ public final class Estimator {
       Variable variable = scan.variables().get(i);
       ColumnStatistics column =
           table.columns().getOrDefault(scan.positions().get(i), ColumnStatistics.UNKNOWN);
-      columns.put(variable, values(variable.type(), column, Math.max(table.rows(), 1)));
+      // A condition on the file has been applied already, by the choice of files.
+      columns.put(variable, scan.positions().get(i) == Scan.FILE_PATH
+          ? Estimate.Values.derived(1, Math.max(table.rows(), 1), FILE_PATH_BYTES)
+          : values(variable.type(), column, Math.max(table.rows(), 1)));
     }
     return new Estimate(table.rows(), columns);
   }

@@ -64,7 +64,16 @@ public final class SpellOutOrder {
   private SpellOutOrder() {}
 
   public static Rel apply(Rel rel) {
-    return Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, SpellOutOrder::inArrays)));
+    return ofResult(Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, SpellOutOrder::inArrays))));
+  }
+
+  /** A report that is a UNION ALL of single rows keeps them as written. */
+  private static Rel ofResult(Rel rel) {
+    return switch (rel) {
+      case Rel.Compute compute -> Rels.withInput(compute, ofResult(compute.input()));
+      case Rel.SetOperation union when Rels.inputs(union).stream().allMatch(Rels::hasAtMostOneRow) -> ordered(union).sorted();
+      default -> rel;
+    };
   }
 
   private static Term inArrays(Term term) {

@@ -69,8 +69,9 @@ public record SplitRowMembership(Estimator estimator) {
     Term possible =
         Logic.and(conjuncts.stream().map(one -> Logic.not(Logic.isTrue(Logic.not(one)))).toList());
     Assignment yes = Assignment.of("has_null", Logic.TRUE);
-    Term leftHasNull =
-        Logic.isTrue(Logic.compare(anyIsNull(keys, Equality::left), "=", yes.variable()));
+    List<Term> searches = new ArrayList<>(List.of(anyIsNull(keys, Equality::left)));
+    conjuncts.stream().filter(one -> !Terms.uses(one, Rels.variables(right))).forEach(searches::add);
+    Term leftHasNull = Logic.isTrue(Logic.compare(Logic.and(searches), "=", yes.variable()));
 
     Rel.Join equal =
         mark(join.left(), right, Logic.and(conjuncts.stream().map(Logic::isTrue).toList()));

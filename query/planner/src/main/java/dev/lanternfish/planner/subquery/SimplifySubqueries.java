@@ -12,9 +12,9 @@ import java.util.Set;
 
 /**
  * Writes {@code (SELECT count(*) ...) > 0} and its like as EXISTS, if the rows cost calls. Then the
- * first row settles it.
+ * first row settles it. Writes {@code = ANY (ARRAY(...))} as IN, which can use a hash table.
  */
-public final class CountsToExists {
+public final class SimplifySubqueries {
   private record Comparison(String operator, long bound) {}
 
   private static final Set<Comparison> SOME =
@@ -22,14 +22,24 @@ public final class CountsToExists {
   private static final Set<Comparison> NONE =
       Set.of(new Comparison("=", 0), new Comparison("<", 1));
 
-  private CountsToExists() {}
+  private SimplifySubqueries() {}
 
   public static Rel apply(Rel rel) {
     return Rels.rewrite(
-        rel, node -> Rels.mapTerms(node, term -> Terms.rewrite(term, CountsToExists::rewrite)));
+        rel, node -> Rels.mapTerms(node, term -> Terms.rewrite(term, SimplifySubqueries::rewrite)));
   }
 
   private static Term rewrite(Term term) {
+    if (term instanceof Term.Call(String function, List<Term> operands, _)
+        && function.equals("= any")
+        && operands.getLast() instanceof Term.Subquery array
+        && array.kind() == Term.Subquery.Kind.ARRAY) {
+      return new Term.Subquery(Term.Subquery.Kind.ANY, array.query(), Logic.compare(operands.getFirst(), "=", array.value()));
+    }
+    return ofCount(term);
+  }
+
+  private static Term ofCount(Term term) {
     if (!(term instanceof Term.Call(String operator, List<Term> operands, _))
         || operands.size() != 2
         || !(operands.getFirst() instanceof Term.Subquery count)
