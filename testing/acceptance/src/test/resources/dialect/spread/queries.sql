@@ -9,6 +9,7 @@ SELECT (WITH r AS (SELECT shop, sum(amount) AS total FROM sales WHERE id > low /
 WITH draw AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r FROM draw WHERE low >= 0)) FROM tiers
 SELECT shop, count(ai_summarize(note)) FROM sales WHERE id < 200 GROUP BY shop HAVING sum(amount) > 100.05 ORDER BY sum(amount) DESC LIMIT 2
 -- Recursion.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL (WITH p AS (SELECT DISTINCT n FROM r) SELECT a.n + b.n FROM p a, p b WHERE a.n < 100)) SELECT array_agg(n) FROM r
 WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r JOIN edges ON src = n) SELECT count(*) FROM r
 WITH RECURSIVE r (n, depth) AS (SELECT 1, 0 UNION ALL SELECT id + 1, depth + 1 FROM r JOIN sales ON id = n WHERE depth < 500) SELECT max(n) FROM r
 WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT dst FROM r JOIN edges ON src = n AND dst < 50) SELECT count(*) FROM r a JOIN r b ON a.n < b.n

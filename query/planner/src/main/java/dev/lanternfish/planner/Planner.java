@@ -1,7 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.subquery.CompareWithExtremes;
-
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -46,8 +44,9 @@ import dev.lanternfish.planner.rewrite.PushDownFilters;
 import dev.lanternfish.planner.rewrite.PushDownLimits;
 import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import dev.lanternfish.planner.rewrite.SplitDistinctAggregates;
-import dev.lanternfish.planner.subquery.SimplifySubqueries;
+import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.SubqueriesToJoins;
 import java.util.ArrayList;
@@ -198,7 +197,7 @@ public final class Planner {
         everywhere(PushDownFilters::apply),
         rel -> NarrowShared.rowsAndColumns(rel, outputs),
         everywhere(new SplitRowMembership(estimator)::apply),
- everywhere(new CompareWithExtremes(estimator)::apply),
+        everywhere(new CompareWithExtremes(estimator)::apply),
         everywhere(SplitDistinctAggregates::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),

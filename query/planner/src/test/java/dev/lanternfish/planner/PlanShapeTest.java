@@ -1,14 +1,13 @@
 package dev.lanternfish.planner;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static dev.lanternfish.planner.Quillfield.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Plans without model calls. EXPLAIN prints parents first, so what is printed later runs earlier.
@@ -106,7 +105,8 @@ class PlanShapeTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      textBlock = """
+      textBlock =
+          """
       SELECT 1 FROM tickets JOIN customers ON team::real = customer_id | HashJoin inner
       SELECT 1 FROM tickets WHERE (id, team) NOT IN (SELECT customer_id, country FROM customers) | HashJoin mark on id = customer_id AND team = country
       SELECT 1 FROM tickets WHERE id = ANY (ARRAY(SELECT customer_id FROM customers)) | semi on

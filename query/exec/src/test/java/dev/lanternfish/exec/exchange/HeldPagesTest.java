@@ -1,11 +1,12 @@
 package dev.lanternfish.exec.exchange;
 
-import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.exec.TaskContext;
-import dev.lanternfish.exec.TestTask;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.TaskContext;
+import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
 import io.trino.spi.Page;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HeldPagesTest {
   @TempDir private Path directory;
@@ -59,7 +59,10 @@ class HeldPagesTest {
   }
 
   private HeldPages held() {
-    return new HeldPages(new TaskContext(TestTask.statement("q", ModelSettings.DEFAULT), pool.account("q", false), directory), 1);
+    return new HeldPages(
+        new TaskContext(
+            TestTask.statement("q", ModelSettings.DEFAULT), pool.account("q", false), directory),
+        1);
   }
 
   private static Page page(long value) {

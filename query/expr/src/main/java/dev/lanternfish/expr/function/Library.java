@@ -1,6 +1,5 @@
 package dev.lanternfish.expr.function;
 
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;

@@ -147,9 +147,11 @@ public final class Estimator {
       ColumnStatistics column =
           table.columns().getOrDefault(scan.positions().get(i), ColumnStatistics.UNKNOWN);
       // A condition on the file has been applied already, by the choice of files.
-      columns.put(variable, scan.positions().get(i) == Scan.FILE_PATH
-          ? Estimate.Values.derived(1, Math.max(table.rows(), 1), FILE_PATH_BYTES)
-          : values(variable.type(), column, Math.max(table.rows(), 1)));
+      columns.put(
+          variable,
+          scan.positions().get(i) == Scan.FILE_PATH
+              ? Estimate.Values.derived(1, Math.max(table.rows(), 1), FILE_PATH_BYTES)
+              : values(variable.type(), column, Math.max(table.rows(), 1)));
     }
     return new Estimate(table.rows(), columns);
   }

@@ -64,16 +64,23 @@ public final class SpellOutOrder {
   private SpellOutOrder() {}
 
   public static Rel apply(Rel rel) {
-    return ofResult(Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, SpellOutOrder::inArrays))));
+    return ofResult(
+        Rels.rewrite(rel, node -> ofNode(Rels.mapTerms(node, SpellOutOrder::inArrays))));
   }
 
   /** A report that is a UNION ALL of single rows keeps them as written. */
   private static Rel ofResult(Rel rel) {
     return switch (rel) {
       case Rel.Compute compute -> Rels.withInput(compute, ofResult(compute.input()));
-      case Rel.SetOperation union when Rels.inputs(union).stream().allMatch(Rels::hasAtMostOneRow) -> ordered(union).sorted();
+      case Rel.SetOperation union when isOfSingleRows(union) -> ordered(union).sorted();
       default -> rel;
     };
+  }
+
+  private static boolean isOfSingleRows(Rel rel) {
+    return rel instanceof Rel.SetOperation
+        ? Rels.inputs(rel).stream().allMatch(SpellOutOrder::isOfSingleRows)
+        : Rels.hasAtMostOneRow(rel);
   }
 
   private static Term inArrays(Term term) {

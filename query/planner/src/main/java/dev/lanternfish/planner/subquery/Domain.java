@@ -10,7 +10,9 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,7 +46,7 @@ final class Domain {
     this.outer = Stream.concat(outer(join).stream(), more.stream()).distinct().toList();
     this.keys = byRow ? more : outer;
     this.byRow = byRow;
-    this.source = source(join, more);
+    this.source = PruneUnused.apply(source(join, more), outer);
   }
 
   /**
@@ -53,6 +55,15 @@ final class Domain {
    * @param values for each outer variable, the one that stands for it
    */
   record Bound(Rel rel, Map<Variable, Variable> values) {}
+
+  /**
+   * Whether the left side gives the same values when it runs again. Its other columns may differ.
+   */
+  static boolean canCopy(Rel.Join join, List<Variable> more) {
+    return Sharing.canCopy(
+        PruneUnused.apply(
+            source(join, more), Stream.concat(outer(join).stream(), more.stream()).toList()));
+  }
 
   /** A new copy of the values. */
   Bound read() {

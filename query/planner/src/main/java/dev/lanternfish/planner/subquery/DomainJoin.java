@@ -59,7 +59,7 @@ public final class DomainJoin {
             : withSpellings(lateral);
     List<Variable> more = left == lateral.left() ? List.of() : Rels.defined(left);
     Rel.Join join = Rels.rejoin(lateral, left, lateral.right());
-    if (!Sharing.canCopy(Domain.source(join, more))) {
+    if (!Domain.canCopy(join, more)) {
       join = Rels.rejoin(join, Sharing.rereadable(left), join.right());
     }
     DomainJoin rule = new DomainJoin(new Domain(join, more, byRow));

@@ -34,7 +34,10 @@ public final class SimplifySubqueries {
         && function.equals("= any")
         && operands.getLast() instanceof Term.Subquery array
         && array.kind() == Term.Subquery.Kind.ARRAY) {
-      return new Term.Subquery(Term.Subquery.Kind.ANY, array.query(), Logic.compare(operands.getFirst(), "=", array.value()));
+      return new Term.Subquery(
+          Term.Subquery.Kind.ANY,
+          array.query(),
+          Logic.compare(operands.getFirst(), "=", array.value()));
     }
     return ofCount(term);
   }

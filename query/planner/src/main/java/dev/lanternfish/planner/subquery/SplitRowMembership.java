@@ -70,7 +70,9 @@ public record SplitRowMembership(Estimator estimator) {
         Logic.and(conjuncts.stream().map(one -> Logic.not(Logic.isTrue(Logic.not(one)))).toList());
     Assignment yes = Assignment.of("has_null", Logic.TRUE);
     List<Term> searches = new ArrayList<>(List.of(anyIsNull(keys, Equality::left)));
-    conjuncts.stream().filter(one -> !Terms.uses(one, Rels.variables(right))).forEach(searches::add);
+    conjuncts.stream()
+        .filter(one -> !Terms.uses(one, Rels.variables(right)))
+        .forEach(searches::add);
     Term leftHasNull = Logic.isTrue(Logic.compare(Logic.and(searches), "=", yes.variable()));
 
     Rel.Join equal =

@@ -78,7 +78,12 @@ final class SchemaParser {
     }
     QualifiedName name = tokens.qualifiedName();
     List<String> columnNames = tokens.optionalNames();
-    tokens.refuseAny(Set.of("with"), "CREATE VIEW ...");
+    // Every view is a barrier, so asking for one changes nothing.
+    for (String option : OptionParser.optionalWith(tokens).keySet()) {
+      if (!option.equals("security_barrier")) {
+        throw SqlException.unsupported("the view option " + option);
+      }
+    }
     tokens.expect("as");
     return Optional.of(
         new SchemaStatement.CreateView(name, temporary, orReplace, columnNames, query.get()));

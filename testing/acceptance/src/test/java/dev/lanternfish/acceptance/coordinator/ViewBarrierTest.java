@@ -33,7 +33,7 @@ class ViewBarrierTest {
         CREATE VIEW filtered AS SELECT id, pay, name FROM salaries WHERE length(region || region) = 4 AND region < 'f';
         CREATE VIEW joined AS SELECT id, pay, name FROM salaries JOIN allowed USING (region);
         CREATE VIEW grouped AS SELECT id, pay, name FROM salaries GROUP BY 1, 2, 3 HAVING max(region) = 'eu';
-        CREATE VIEW nested AS TABLE joined;
+        CREATE VIEW nested WITH (security_barrier) AS TABLE joined;
         CREATE VIEW judged AS SELECT id, pay, name FROM salaries WHERE ai_summarize(region) = ai_summarize('eu');
         CREATE USER ana PASSWORD 'secret';
         GRANT SELECT ON filtered, joined, grouped, nested, judged TO ana;

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change rewrites whole files, but only the rows that it changes pay for calls. */
 class ChangeCallsTest {
@@ -46,6 +47,27 @@ class ChangeCallsTest {
       assertThat(CLUSTER.gateway().stats().rows).isEqualTo(calls);
       assertThat(sql.number("SELECT count(*) FROM notes WHERE label = ai_summarize(body)"))
           .isEqualTo(summarized);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM failing WHERE ai_filter(body, 'q') IS NULL",
+        "UPDATE failing SET body = 'failed' WHERE ai_classify(body, ARRAY['a', 'b']) IS NULL"
+      })
+  void aFailedCallIsMadeOnceAndItsRowIsCounted(String change) throws Exception {
+    try (Sql sql = CLUSTER.connect();
+        Statement statement = sql.connection().createStatement()) {
+      sql.run(
+          "SET model_error_policy = 'null'; SET model_cache = 'off'; SET model_hedging = 'off'");
+      sql.run(
+          "CREATE TEMP TABLE failing AS SELECT CASE WHEN n % 4 = 0 THEN 'OFFSCHEMAROW ' ELSE 'note ' END || n AS body FROM generate_series(1, 40) n");
+      CLUSTER.gateway().reset();
+
+      assertThat(statement.executeUpdate(change)).isEqualTo(10);
+      assertThat(CLUSTER.gateway().stats().rows).isEqualTo(40);
+      assertThat(sql.number("SELECT count(*) FROM failing WHERE body LIKE 'OFF%'")).isZero();
     }
   }
 }
