@@ -84,7 +84,7 @@ final class Recorder {
     List<Piece> pieces;
     Map<String, Integer> counts;
     synchronized (this) {
-      if (waiting.isEmpty() && !dealtMore) {
+      if (waiting.isEmpty() && (!dealtMore || statement.cancelled.isDone())) {
         return;
       }
       pieces = List.copyOf(waiting);

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.task;
 
+import dev.lanternfish.scheduler.piece.StageKey;
+
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -102,7 +104,9 @@ public final class Rehearsal {
         Json.write(new Assignment(0, STATEMENT, false, Reserve.NONE, 0, List.of(task))),
         Assignment.class);
 
-    PageProcessor processor = Transform.of(filter).compile(STATEMENT);
+    StageKey.of(fragment, List.of(storage.splits(scan)), 1);
+
+ PageProcessor processor = Transform.of(filter).compile(STATEMENT);
     long kept = 0;
     for (Split split : storage.splits(scan)) {
       try (PageSource source = storage.open(scan, Json.read(Json.write(split), Split.class))) {

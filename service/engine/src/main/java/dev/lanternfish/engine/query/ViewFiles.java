@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.store.catalog.Catalog;
+import java.util.function.Consumer;
+
 import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -53,12 +56,16 @@ public final class ViewFiles {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
   }
 
-  private final Services services;
+  private final Catalog log;
   private final ObjectStore store;
 
   public ViewFiles(Services services) {
-    this.services = services;
-    this.store = services.storage().store();
+    this(services.catalog(), services.storage().store());
+  }
+
+  ViewFiles(Catalog log, ObjectStore store) {
+    this.log = log;
+    this.store = store;
   }
 
   /** A model whose answers go to a view's own generation, where they do not expire. */
@@ -76,7 +83,7 @@ public final class ViewFiles {
               catalog.get(Answers.KEYSPACE, key).map(Answers::generation).orElse(fresh);
           catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now()));
         };
-    return new Draft(services.catalog().commit(claim::changeOf))
+    return new Draft(log.commit(claim::changeOf))
         .require(Answers.KEYSPACE, key)
         .generation();
   }
@@ -119,8 +126,9 @@ public final class ViewFiles {
    * Deletes what no view uses.
    *
    * @param oldestJob when the oldest job that may still make a view was submitted
-   */
-  public void collect(Instant now, Instant oldestJob) {
+ * @param erase deletes the answers of one generation of a model
+ */
+  public void collect(Instant now, Instant oldestJob, Consumer<Model> erase) {
     Instant unused = Comparators.min(now.minus(GRACE), oldestJob.minus(GRACE));
     List<ObjectStore.Listed> files = store.list(ROOT);
     List<Answers> retired = new ArrayList<>();
@@ -135,11 +143,11 @@ public final class ViewFiles {
             }
           }
         };
-    var catalog = new Draft(services.catalog().commit(retire::changeOf));
+    var catalog = new Draft(log.commit(retire::changeOf));
     for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
       retired.forEach(
           answers ->
-              services.calls().erase(keepingAnswers(model.resolve(catalog), answers.generation())));
+              erase.accept(keepingAnswers(model.resolve(catalog), answers.generation())));
     }
     for (ObjectStore.Listed file : files) {
       if (KEY.matcher(file.key()).matches()
