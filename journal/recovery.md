@@ -1,6 +1,7 @@
 # Recovery: redo a piece, or replay everything
 
-Answers are stored, so lost work costs a scan and no calls. The question was how much to do again.
+Answers are stored, so lost work costs a scan and no calls. The question was how much to do again. Jobs have since
+got [durable pieces](durable-pieces.md), which replace the piece described here; replay still serves queries.
 
 ## What a piece is
 

@@ -246,7 +246,9 @@ public final class Coordinator implements Backend, AutoCloseable {
       Instant now = Instant.now();
       new ViewFiles(services)
           .collect(
-              now, JobOwners.oldestUnfinished(new Draft(services.catalog().cached())).orElse(now), services.calls()::erase);
+              now,
+              JobOwners.oldestUnfinished(new Draft(services.catalog().cached())).orElse(now),
+              services.calls()::erase);
       new ProxyStore(services.storage().store()).collect(services.catalog());
     }
     // On every coordinator, since it also renews the pin on what its own statements read.

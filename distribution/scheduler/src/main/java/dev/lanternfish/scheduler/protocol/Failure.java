@@ -1,12 +1,11 @@
 package dev.lanternfish.scheduler.protocol;
 
-import java.io.IOException;
-
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.store.StoreException;
+import java.io.IOException;
 
 /**
  * Why an assignment failed.
@@ -50,7 +49,9 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
   private static Cause causeOf(SqlException error) {
     if (!(error instanceof StoreException store)) {
       // A statement that passes its own cap on spill has the same state, and no such cause.
-      return error.getCause() instanceof IOException && error.state() == SqlState.DISK_FULL ? Cause.DISK : Cause.STATEMENT;
+      return error.getCause() instanceof IOException && error.state() == SqlState.DISK_FULL
+          ? Cause.DISK
+          : Cause.STATEMENT;
     }
     return switch (store.state()) {
       case IO_ERROR -> store.isUnclear() ? Cause.STORE_SILENT : Cause.STORE_REFUSED;

@@ -376,7 +376,8 @@ final class StagedStatement implements Execution {
   private void onLost(PieceStage stage, OpenPiece piece, Failure failure) {
     boolean awaited = statement.context.job() && failure.cause().passes();
     boolean handedBack = statement.workers.isDraining(piece.placement.node);
- if (!failure.retryable() || (!awaited && !handedBack && stage.coverage.blame(piece.units) > statement.maxLosses())) {
+    if (!failure.retryable()
+        || (!awaited && !handedBack && stage.coverage.blame(piece.units) > statement.maxLosses())) {
       cancel(failure.toFinalException());
       return;
     }

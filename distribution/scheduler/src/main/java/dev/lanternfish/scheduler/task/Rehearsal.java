@@ -1,7 +1,5 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.scheduler.piece.StageKey;
-
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -19,6 +17,7 @@ import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.piece.StageKey;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.store.InMemoryStore;
@@ -106,7 +105,7 @@ public final class Rehearsal {
 
     StageKey.of(fragment, List.of(storage.splits(scan)), 1);
 
- PageProcessor processor = Transform.of(filter).compile(STATEMENT);
+    PageProcessor processor = Transform.of(filter).compile(STATEMENT);
     long kept = 0;
     for (Split split : storage.splits(scan)) {
       try (PageSource source = storage.open(scan, Json.read(Json.write(split), Split.class))) {

@@ -1,33 +1,30 @@
 package dev.lanternfish.scheduler.piece;
 
-import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.plan.Ask;
-import dev.lanternfish.plan.Limit;
-import dev.lanternfish.plan.ModelCall;
-import dev.lanternfish.plan.Pace;
-import java.time.Duration;
-
-import dev.lanternfish.core.model.Gateway;
-
-import java.net.URI;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ValueRows;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.Split;
+import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,13 +76,26 @@ class PieceSimulationTest {
   void aResumeDropsThePiecesThatHadFailedRowsAndATakeoverDoesNot() {
     InMemoryStore store = new InMemoryStore();
     List<String> links = new ArrayList<>();
-    Piece clean = new Piece("stage", List.of(1L), 0, List.of(), List.of(), List.of(), 0, 1, Map.of());
+    Piece clean =
+        new Piece("stage", List.of(1L), 0, List.of(), List.of(), List.of(), 0, 1, Map.of());
     Piece spoiled =
-        new Piece("stage", List.of(2L), 0, List.of(), List.of(), List.of(), 0, 1, Map.of(Answer.Reason.CUT_OFF, 1L));
-    new PieceLog(store, "job/", 0, List.of(), links::addAll).record(List.of(clean, spoiled), Map.of());
+        new Piece(
+            "stage",
+            List.of(2L),
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            1,
+            Map.of(Answer.Reason.CUT_OFF, 1L));
+    new PieceLog(store, "job/", 0, List.of(), links::addAll)
+        .record(List.of(clean, spoiled), Map.of());
 
-    assertThat(new PieceLog(store, "job/", 0, links, _ -> {}).pieces("stage")).containsExactly(spoiled, clean);
-    assertThat(new PieceLog(store, "job/", 1, links, _ -> {}).pieces("stage")).containsExactly(clean);
+    assertThat(new PieceLog(store, "job/", 0, links, _ -> {}).pieces("stage"))
+        .containsExactly(spoiled, clean);
+    assertThat(new PieceLog(store, "job/", 1, links, _ -> {}).pieces("stage"))
+        .containsExactly(clean);
   }
 
   @Test
@@ -97,13 +107,37 @@ class PieceSimulationTest {
 
   private static String keyOf(String remoteName, String url, double price, int cap) {
     Gateway gateway =
-        new Gateway("g", URI.create(url), new Quota(1, 0, 0, 0), null, Duration.ofSeconds(1), Gateway.Http.AUTO);
+        new Gateway(
+            "g",
+            URI.create(url),
+            new Quota(1, 0, 0, 0),
+            null,
+            Duration.ofSeconds(1),
+            Gateway.Http.AUTO);
     Model model =
-        new Model("m", gateway, Model.Kind.CHAT, remoteName, price, price, 0, cap, 1, Duration.ofDays(1), 0);
+        new Model(
+            "m",
+            gateway,
+            Model.Kind.CHAT,
+            remoteName,
+            price,
+            price,
+            0,
+            cap,
+            1,
+            Duration.ofDays(1),
+            0);
     Ask ask = new Ask(new CallSite(0, ModelFunction.SUMMARIZE, model), null, List.of());
     ModelCall call =
-        new ModelCall(FRAGMENT.root(), List.of(new ModelCall.Step(List.of(ask), null)), List.of(), false, Limit.ALL, Pace.NONE);
-    return StageKey.of(new Fragment(0, call, FRAGMENT.placement(), FRAGMENT.output()), List.of(), 1);
+        new ModelCall(
+            FRAGMENT.root(),
+            List.of(new ModelCall.Step(List.of(ask), null)),
+            List.of(),
+            false,
+            Limit.ALL,
+            Pace.NONE);
+    return StageKey.of(
+        new Fragment(0, call, FRAGMENT.placement(), FRAGMENT.output()), List.of(), 1);
   }
 
   private static Split file(String name) {

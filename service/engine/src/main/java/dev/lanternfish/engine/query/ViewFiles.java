@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.store.catalog.Catalog;
-import java.util.function.Consumer;
-
 import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -18,12 +15,14 @@ import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +82,7 @@ public final class ViewFiles {
               catalog.get(Answers.KEYSPACE, key).map(Answers::generation).orElse(fresh);
           catalog.put(Answers.KEYSPACE, key, new Answers(key, generation, Instant.now()));
         };
-    return new Draft(log.commit(claim::changeOf))
-        .require(Answers.KEYSPACE, key)
-        .generation();
+    return new Draft(log.commit(claim::changeOf)).require(Answers.KEYSPACE, key).generation();
   }
 
   /** Without them, as in a restored store, a refresh computes all rows again. */
@@ -126,8 +123,8 @@ public final class ViewFiles {
    * Deletes what no view uses.
    *
    * @param oldestJob when the oldest job that may still make a view was submitted
- * @param erase deletes the answers of one generation of a model
- */
+   * @param erase deletes the answers of one generation of a model
+   */
   public void collect(Instant now, Instant oldestJob, Consumer<Model> erase) {
     Instant unused = Comparators.min(now.minus(GRACE), oldestJob.minus(GRACE));
     List<ObjectStore.Listed> files = store.list(ROOT);
@@ -146,8 +143,7 @@ public final class ViewFiles {
     var catalog = new Draft(log.commit(retire::changeOf));
     for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
       retired.forEach(
-          answers ->
-              erase.accept(keepingAnswers(model.resolve(catalog), answers.generation())));
+          answers -> erase.accept(keepingAnswers(model.resolve(catalog), answers.generation())));
     }
     for (ObjectStore.Listed file : files) {
       if (KEY.matcher(file.key()).matches()

@@ -1,7 +1,11 @@
 package dev.lanternfish.engine.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
@@ -10,18 +14,13 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.net.URI;
-
-import dev.lanternfish.engine.catalog.Access;
-import dev.lanternfish.core.model.Gateway;
 
 class ViewFilesTest {
   private final InMemoryStore store = new InMemoryStore();
@@ -45,13 +44,29 @@ class ViewFilesTest {
     store.put("views/notes.txt", new byte[1]);
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
-        new RelationEntry.Stored(new RelationEntry.Materialized(query, files.claimAnswers(live), current));
+        new RelationEntry.Stored(
+            new RelationEntry.Materialized(query, files.claimAnswers(live), current));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {
-          draft.put(Keyspace.RELATIONS, RelationEntry.key(live), new RelationEntry(1, "public", "live", access, view, Map.of()));
-          draft.put(Keyspace.GATEWAYS, "g", new Gateway("g", URI.create("http://localhost/v1"), new Quota(1, 0, 0, 0), null, Duration.ofSeconds(1), Gateway.Http.AUTO));
-          draft.put(Keyspace.MODELS, "m", new ModelEntry("m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access));
+          draft.put(
+              Keyspace.RELATIONS,
+              RelationEntry.key(live),
+              new RelationEntry(1, "public", "live", access, view, Map.of()));
+          draft.put(
+              Keyspace.GATEWAYS,
+              "g",
+              new Gateway(
+                  "g",
+                  URI.create("http://localhost/v1"),
+                  new Quota(1, 0, 0, 0),
+                  null,
+                  Duration.ofSeconds(1),
+                  Gateway.Http.AUTO));
+          draft.put(
+              Keyspace.MODELS,
+              "m",
+              new ModelEntry("m", Map.of("gateway", "g"), true, 7, Model.Origin.NONE, access));
         };
     catalog.commit(define::changeOf);
     Instant now = Instant.now();

@@ -1,0 +1,105 @@
+# Durable pieces: what a job keeps when it fails
+
+## The problem
+
+Only a bare scan was redone in pieces, and the list of finished pieces lived in its coordinator's memory. Any other job
+started from its first row at each lost worker. Stored answers made that free of calls, but not of time. On separate
+machines, at 32 million rows, a job with a join to 1,000 rows used 5% of the quota when a worker died each minute, and
+made no call at all when one died every 30 s. Losing the coordinator at 30 million rows cost 30 s of the quota.
+
+## The design
+
+Every fragment of a job is a stage, every exchange goes through the store, and a stage's work is pieces that need
+nothing from each other. Finished pieces are written to a log, whose segments the catalog links under the job's epoch.
+
+**A piece is found by what it computed, not by where it was.** A stage's key is a hash of its fragment and of the names
+of the files that all its pieces share. A piece lists the hashes of its splits. A run keeps a piece if the key is equal
+and all its splits are still to be read. I first meant to store the plan and number the pieces. That would have needed
+separate rules for a changed model, a moved target and a refresh. With keys, all three are the same case:
+
+| What changed | What is done again |
+|---|---|
+| A model's name or temperature before `RESUME` | The stages that call it, and those after them |
+| One file of an `UPDATE`'s target | The pieces that read that file |
+| A shared input was lost before it was recorded | Every piece that joined to it, so no table mixes two values of `random()` |
+| A materialized view's source gained a file | That file |
+
+The price is that a job's plan must not depend on which workers are up, so it is planned as if for 8.
+
+## Options
+
+| Question | Built | What lost |
+|---|---|---|
+| A join to a small side | It stays in the scan's piece, and the small side is staged once | Staging the join's output before the calls: see below |
+| Large joins and aggregates | Always staged | Streaming first and staging after a loss. It needs both paths in one run, and the first loss would still cost all the work done. Not built |
+| How a piece gets its rows | It asks for splits until 100,000 rows have passed its filter | Fixed ranges: with a filter that passes 1%, pieces would have 1,000 rows and 600 would wait for stragglers at once (by arithmetic) |
+| Sorted files from many pieces | Sorted again, which can spill | A merge, which holds a page of each of thousands of files |
+| A write that fails while the store is down | The piece is done again, from stored answers | Retrying in place, which holds memory for every piece that ends during the outage |
+
+Staging against a piecewise join: `bench job --submit --join --workers 4 --quota 6000 --rows 900000 --seed 5`, whose limit is
+105.2 s. For staging, `CallInputs.needsSpreading` was made true for every job. One run each, on an overloaded machine.
+
+| | Time | First call | Cluster CPU |
+|---|---|---|---|
+| The join stays in the scan's piece | 112.5 s | 1.7 s | 131 s |
+| Its output is staged first | 120.8 s | 7.8 s | 151 s |
+
+Staging holds up the first call for a whole scan and a write, and that grows with the table. So it is used only where a
+piece could not otherwise be bounded, or where samples need their rows' places.
+
+## Calls without the store
+
+A piece reads all its input to the worker's disk while the one before it is still asking, and writes its output only at
+its end, on a thread of its own. The holder no longer needs to read the catalog in order to go on: only coordinators
+commit, so if none of them knows a newer version, no cancel has been missed. Driver threads that are stuck in the store
+are replaced, or analysts' scans would take them all.
+
+Each kind of store request was held for 20 s in turn, through a relay before MinIO, with 2 workers at 1,000 calls a second.
+One run each; the keeper's votes had landed too.
+
+| Held | Seconds of quota lost in 30, at 26a98fa | Now |
+|---|---|---|
+| Nothing | | 0.4 |
+| Catalog reads | 18 | 0.3 |
+| Table reads | 15 | 0.3 |
+| Table writes | 8 to 14 | 0.3 |
+| Every request | not tried | 0.3 |
+
+## What faults cost now
+
+The overnight job with a join: 9 million rows, 15,000 requests a second with the slow tail, 8 workers and 2 coordinators,
+a directory as the store. **All on one machine, which other work kept overloaded**, since no separate machines could be
+had. One run, with every row checked; 0.6% of the inputs were sent again. "Lost" is seconds of the whole quota that
+brought no new input, and a calm 30 s lost 0.8.
+
+| Fault | Rows done | Lost | At 26a98fa, on separate machines |
+|---|---|---|---|
+| A worker killed every 30 s, six times | 1.2 to 4.0 million | 2.5, 1.6, 1.1, 1.1, 1.2 and 1.3 s: 95.1% used | 2 to 8 s each at 1 to 5 million; all of it at 32 million |
+| The job's coordinator killed | 4.5 million | 0.7 s in 50 | 9 s at 10 million; 30 s at 30 million |
+| Every node killed and its disk wiped | 5.2 million | 20 s, beyond 10 s of being down | 73 s at 34 million |
+
+The wipe misses the aim of 15 s. The job was dealing pieces 2 s after the nodes were up, and the first calls came about
+12 s after that. The nodes came back on new ports, so the keeper could not know that the old ones were dead; I did not
+separate that wait from the loading of answers.
+
+With 4 workers at 1,000 requests a second and one killed every 10 s, the job took 1.31 times the quota's limit, against
+1.33 before and an aim of 1.25. Pieces do not help there. Most kills halved the rate for about 4 s, and some cost nearly
+nothing, which suggests that it is the dead worker's permits, and that few workers hold them at that rate.
+
+## What went wrong
+
+- **More is open than I reckoned.** I expected a million rows in open pieces. After the wipe, 3 million of the 5.2 million
+  rows done were in none that had been recorded. The coordinator had been killed 50 s before, and a redone piece that
+  holds rows never asked about meets new stragglers. Pieces also overshot to 165,000 rows, which is since corrected. It
+  costs little, because fresh splits are dealt first and the redo runs beside them, and it does not grow with the job.
+- **A test that stamped each row with `clock_timestamp()` proved less than it seemed to.** The planner computes the stamp
+  below the call, so it was staged with the input. The test now checks that a resumed job looks up fewer answers than it
+  had paid for, and fails when pieces with calls are forgotten.
+- **A job that won at its second try reported both tries' rows.** The test of a race found it.
+- **A sample is tied to its row's place in a staged file.** If that file is made again, as when the target gains a
+  column and also loses a race, its samples are bought again. A call straight on a scan is not affected.
+
+## Still open
+
+A job whose LIMIT stops a model predicate streams, and replays from stored answers. The last step of a sort, and a window
+with no partition, are one piece. Small files from the shrinking pieces at a stage's end are not merged.

@@ -1,0 +1,31 @@
+# Room for small statements, and how many workers a statement takes
+
+## The problem
+
+Each statement that called models reserved memory on every worker. About 50 of them filled the share for such statements at
+any cluster size, and every small query then waited until they ended. With 261 idle cursors, an administrator could not
+even read `system.queries`. One row group fed one worker, which used 28% of the quota on long rows.
+
+## Room
+
+| Option | Verdict |
+|---|---|
+| Ranked ceilings: large statements up to 60% of the pool, small ones up to 80%, jobs and administrators to 100% | A thousand jobs would starve small queries, and any rank starves those below it |
+| Evict a large statement | Throws away work, and a cursor cannot be replayed |
+| **A reserve for each kind, beyond the common limits** | Built. No kind can take another's. The pool can be overdrawn by 30% if every reserve is full, which the half of the heap outside it absorbs |
+
+Being an administrator does not make a statement urgent. The large queries that showed the fault were all an
+administrator's, and would have filled that reserve too. A statement is small by its estimated calls and scanned rows.
+`CrowdTest` holds 90 large queries and 10 idle cursors against a small query and a job; it was not run at 300 on 80 workers.
+
+## Breadth
+
+Calls start on 8 workers, or one for each 2,000 rows a second of the quota, and double while no task waits for the quota.
+I considered growing while the call rate is under the quota. But a statement that shares the quota, or is bound by tokens,
+is always under it, so 300 of them would each have grown to every worker.
+
+## One large split
+
+Cutting a row group into ranges of rows makes each worker read it from its start, which is quadratic, and a compressed CSV
+file cannot be cut at all. So the planner spreads the rows through an exchange when one split holds more than one and a half
+workers' shares. In a job that exchange is staged, which also bounds a piece.

@@ -1,0 +1,49 @@
+# The second night: races, schedules and materialized views
+
+## A job that loses a race
+
+A one-row `UPDATE` or an `OPTIMIZE` of its target failed an `UPDATE` job at its commit, after every call was paid. `RESUME`
+failed the same way, since it ran on the same snapshot.
+
+| Option | Verdict |
+|---|---|
+| Lock the table for the night | Blocks every writer for hours to save one job |
+| Run again on a whole new snapshot | Breaks the rule that a job reads its sources as they stood at `SUBMIT` |
+| **Move only the target, and keep the pieces whose splits still exist** | Built. With 12 files and two small updates of one of them, only that file's samples are bought again |
+
+That alone starves under steady writers: a loop of `UPDATE`s beat the job three times in a row in the test.
+So after three losses the job claims the table in the catalog, and other changes give way. A claim decides no result, so it
+may end by the clock, after 15 minutes, and needs no fence.
+
+## Schedules
+
+The latest run of a schedule is an ordinary job of the same name, so takeovers, `WAIT`, `CANCEL` and `RESUME` needed no
+second form. One commit starts a run and moves the schedule's next tick past the present. That gives once for each tick, no
+overlap and one catch-up run, with no state but that time. A name for each run (`nightly_20270105`) would have needed a
+rule for each of those statements.
+
+A time of day is matched on the clock face and then placed in the zone, so `0 2 * * *` still runs on the night when 02:00
+does not exist, and once on the night when it comes twice.
+
+## Materialized views
+
+**Remembering answers.** The view's rows do not hold its calls' inputs, so they cannot serve as its memory.
+
+| Option | Verdict |
+|---|---|
+| A hidden table of input hashes and answers, joined before each call | A join for each call site, with guards and chains to rewrite. Not built |
+| **A generation of the answer store for the view alone, with no expiry** | Built: the model is bound with another generation, and nothing else changes. A text that a plain query has asked about is paid for once more |
+
+The generation is committed before the view is, under its name. A random one would have lost all that a failed `CREATE`
+had paid for.
+
+**Reading only what changed.** A refresh runs in [pieces](durable-pieces.md), and the view keeps the list. The next one
+keeps each piece whose splits are unchanged, and so its files. Tracking by source file instead would have made the first
+run one group, which any update invalidates. A piece with a failed row is done again whole, from the view's own answers.
+
+| View of a scan, a join to 1,000 rows and `ai_summarize` | `CREATE` | `REFRESH` after adding 0.1% |
+|---|---|---|
+| 400,000 distinct texts | 77.1 s | 1.0 s, 400 calls |
+| 40 million rows of 20,000 distinct texts | 45.5 s | 0.28 s |
+
+One run each: 4 workers of 1 GB on one busy machine, and the fake model at 6,000 requests a second with no slow tail.
