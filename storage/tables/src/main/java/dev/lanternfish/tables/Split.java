@@ -1,4 +1,5 @@
 package dev.lanternfish.tables;
+import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -26,7 +27,10 @@ public record Split(
   private static final long MOST_BUFFERED_BYTES = 14 << 20;
 
   /** Deletes rows by position if {@code equalityFields} is empty. */
-  public record DeleteFile(ScanSource.File file, List<Integer> equalityFields) {}
+  public record DeleteFile(ScanSource.File file, List<Integer> equalityFields, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Vector vector) {}
+
+/** Where a deletion vector lies in its Puffin file, and how many rows it deletes. */
+public record Vector(long offset, long length, long rows) {}
 
   public Split(ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes) {
     this(file, start, length, rows, deletes, List.of());

@@ -1,4 +1,5 @@
 package dev.lanternfish.tables;
+import dev.lanternfish.tables.schema.TableSchema;
 
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -344,4 +345,26 @@ class ExportsTest {
         SqlState.FEATURE_NOT_SUPPORTED,
         "read_parquet");
   }
+
+@Test void icebergDeletionVectorsRemoveRows() throws IOException {
+InMemoryStore store = new InMemoryStore(); Warehouse theirs = new Warehouse(store);
+ExternalTable table = new ExternalTable(store, TableSchema.ofColumns(List.of(new Column("id", SqlType.BIGINT))));
+table.deleteByVector(table.append(List.of(List.of(7L), List.of(8L), List.of(9L))), List.of(0L, 2L));
+assertThat(theirs.read(theirs.files("iceberg", table.metadataLocation()))).containsExactly(List.of(8L)); }
+
+@Test void icebergStructsFollowTheTablesSchema() throws Exception {
+Python.run(directory, """
+    import os, pyarrow as pa
+    from pyiceberg.catalog.sql import SqlCatalog
+    from pyiceberg.types import StringType
+    catalog = SqlCatalog('c', uri='sqlite:///catalog.db', warehouse='file://' + os.getcwd())
+    catalog.create_namespace('n')
+    rows = pa.table({'id': [1], 'comments': [[{'Author': 'ana', 'old': 1, 'secret': 'x'}]]})
+    table = catalog.create_table('n.t', rows.schema, location='file://' + os.getcwd() + '/t'); table.append(rows)
+    with table.update_schema() as change:
+        change.rename_column('comments.element.old', 'new'); change.delete_column('comments.element.secret')
+        change.add_column('region', StringType())
+    with table.update_spec() as change: change.add_identity('region')
+    """);
+assertThat(read("iceberg", directory.resolve("t"))).containsExactly("id|comments|region", "1|[{\"new\": 1, \"Author\": \"ana\"}]|NULL"); }
 }

@@ -1,4 +1,7 @@
 package dev.lanternfish.tables;
+import java.io.IOException;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -63,7 +66,15 @@ final class ExternalTable implements TableOperations {
         rows);
   }
 
-  void deleteEqual(String column, List<List<Object>> rows) {
+  void deleteByVector(String dataFile, List<Long> positions) throws IOException {
+table.updateProperties().set("format-version", "3").commit();
+var vectors = new BaseDVFileWriter(() -> io.newOutputFile(store.uri("theirs/vectors.puffin")), _ -> null);
+try (vectors) {
+vectors.delete("another file", 1, table.spec(), null);
+positions.forEach(position -> vectors.delete(dataFile, position, table.spec(), null)); }
+RowDelta delta = table.newRowDelta(); vectors.result().deleteFiles().forEach(delta::addDeletes); delta.commit(); }
+
+void deleteEqual(String column, List<List<Object>> rows) {
     delete(
         FileMetadata.deleteFileBuilder(table.spec())
             .ofEqualityDeletes(table.schema().findField(column).fieldId()),

@@ -1,4 +1,13 @@
 package dev.lanternfish.tables.iceberg;
+import org.apache.iceberg.io.FileIO;
+import java.io.IOException;
+import dev.lanternfish.store.StoreException;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.io.SeekableInputStream;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.DeleteFile;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static java.util.Objects.requireNonNull;
@@ -31,7 +40,7 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
 
-/** Reads a split without the rows that Iceberg's position and equality delete files remove. */
+/** Reads a split without the rows that Iceberg's deletion vectors and delete files remove. */
 final class DeletingPageSource implements PageSource {
   private static final int MAX_DELETED_KEYS = 500_000;
 
@@ -45,8 +54,7 @@ final class DeletingPageSource implements PageSource {
   private final PageSource rows;
 
   DeletingPageSource(
-      ParquetFiles parquet,
-      Split split,
+      ParquetFiles parquet, FileIO files, Split split,
       List<BlockMetadata> rowGroups,
       List<Channel> visible,
       BiFunction<ScanSource.File, Integer, FileColumn> locate) {
@@ -55,7 +63,8 @@ final class DeletingPageSource implements PageSource {
     List<Channel> channels = new ArrayList<>(visible);
     channels.add(Channel.Hidden.ROW_NUMBER);
     for (Split.DeleteFile delete : split.deletes()) {
-      List<Integer> fields = delete.equalityFields();
+      if (delete.vector() instanceof Split.Vector vector) { loadVector(files, delete.file(), vector, split.file().uri()); continue; }
+List<Integer> fields = delete.equalityFields();
       if (fields.isEmpty()) {
         loadPositions(delete.file(), split.file().uri());
         continue;
@@ -78,7 +87,14 @@ final class DeletingPageSource implements PageSource {
     rows = parquet.read(split.file(), rowGroups, channels);
   }
 
-  private void loadPositions(ScanSource.File file, String dataFile) {
+  private void loadVector(FileIO files, ScanSource.File file, Split.Vector vector, String dataFile) {
+DeleteFile described = FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned()).ofPositionDeletes().withFormat(FileFormat.PUFFIN).withPath(file.uri()).withFileSizeInBytes(file.bytes()).withRecordCount(vector.rows()).withReferencedDataFile(dataFile).withContentOffset(vector.offset()).withContentSizeInBytes(vector.length()).build();
+try (SeekableInputStream puffin = files.newInputFile(file.uri()).newStream()) {
+puffin.seek(vector.offset());
+PositionDeleteIndex.deserialize(puffin.readNBytes(Math.toIntExact(vector.length())), described).forEach(positions::addLong);
+} catch (IOException | IllegalArgumentException | IllegalStateException e) { throw StoreException.damaged(file.uri(), e); } }
+
+private void loadPositions(ScanSource.File file, String dataFile) {
     Footer footer = parquet.footer(file);
     NestedField path = MetadataColumns.DELETE_FILE_PATH;
     NestedField position = MetadataColumns.DELETE_FILE_POS;

@@ -1,4 +1,5 @@
 package dev.lanternfish.tables.iceberg;
+import org.apache.iceberg.DeleteFile;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -112,15 +113,7 @@ public final class TableScanner implements Scanner {
     for (FileScanTask task : tasks) {
       ScanSource.File file = file(task.file());
       List<Split.DeleteFile> deletes =
-          task.deletes().stream()
-              .map(
-                  delete ->
-                      new Split.DeleteFile(
-                          file(delete),
-                          delete.content() == FileContent.EQUALITY_DELETES
-                              ? delete.equalityFieldIds()
-                              : List.of()))
-              .toList();
+          task.deletes().stream().map(TableScanner::deleteFile).toList();
       // The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
       for (long end : ranges.ends(task.file())) {
@@ -154,8 +147,7 @@ public final class TableScanner implements Scanner {
     List<Channel> channels = Channel.of(scan, columns);
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels)
-        : new DeletingPageSource(
-            parquet, split, rowGroups, channels, (file, id) -> locate(table, file, id));
+        : new DeletingPageSource(parquet, metadata, split, rowGroups, channels, (file, id) -> locate(table, file, id));
   }
 
   @Override
@@ -233,12 +225,15 @@ public final class TableScanner implements Scanner {
         .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId()));
   }
 
-  private static ScanSource.File file(ContentFile<?> file) {
+  private static Split.DeleteFile deleteFile(DeleteFile delete) {
+if (delete.format() == FileFormat.PUFFIN) {
+return new Split.DeleteFile(new ScanSource.File(delete.location(), delete.fileSizeInBytes(), 0), List.of(), new Split.Vector(delete.contentOffset(), delete.contentSizeInBytes(), delete.recordCount())); }
+return new Split.DeleteFile(file(delete), delete.content() == FileContent.EQUALITY_DELETES ? delete.equalityFieldIds() : List.of(), null); }
+
+private static ScanSource.File file(ContentFile<?> file) {
     if (file.format() != FileFormat.PARQUET) {
       throw SqlException.unsupported(
-          file.format() == FileFormat.PUFFIN
-              ? "an Iceberg deletion vector"
-              : "an Iceberg file in " + file.format() + " format");
+           "an Iceberg file in " + file.format() + " format");
     }
     return new ScanSource.File(file.location(), file.fileSizeInBytes(), 0);
   }
