@@ -91,13 +91,19 @@ final class Requests implements Rpc.Receiver {
     long id = message.readLong();
     String method = message.readString(message.readUnsignedShort(), UTF_8);
     byte[] json;
-try { json = ByteBufUtil.getBytes(message); } catch (OutOfMemoryError e) {
-// Only this request fails, and not the link that others share.
-SqlException error = SqlException.from(e);
-json = Json.write(new Failure(error.state(), requireNonNullElse(error.getMessage(), "")));
-if (kind == Kind.REQUEST) { send(link, Kind.FAILURE, id, method, json); return; }
-kind = Kind.FAILURE; }
-if (kind == Kind.REQUEST) {
+    try {
+      json = ByteBufUtil.getBytes(message);
+    } catch (OutOfMemoryError e) {
+      // Only this request fails, and not the link that others share.
+      SqlException error = SqlException.from(e);
+      json = Json.write(new Failure(error.state(), requireNonNullElse(error.getMessage(), "")));
+      if (kind == Kind.REQUEST) {
+        send(link, Kind.FAILURE, id, method, json);
+        return;
+      }
+      kind = Kind.FAILURE;
+    }
+    if (kind == Kind.REQUEST) {
       answer(link, id, method, json);
       return;
     }

@@ -1,11 +1,11 @@
 package dev.lanternfish.tables;
-import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.plan.ScanSource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A piece of a scan that any node can read: the row groups that start in a range of a file, or a
@@ -27,10 +27,13 @@ public record Split(
   private static final long MOST_BUFFERED_BYTES = 14 << 20;
 
   /** Deletes rows by position if {@code equalityFields} is empty. */
-  public record DeleteFile(ScanSource.File file, List<Integer> equalityFields, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Vector vector) {}
+  public record DeleteFile(
+      ScanSource.File file,
+      List<Integer> equalityFields,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Vector vector) {}
 
-/** Where a deletion vector lies in its Puffin file, and how many rows it deletes. */
-public record Vector(long offset, long length, long rows) {}
+  /** Where a deletion vector lies in its Puffin file, and how many rows it deletes. */
+  public record Vector(long offset, long length, long rows) {}
 
   public Split(ScanSource.File file, long start, long length, long rows, List<DeleteFile> deletes) {
     this(file, start, length, rows, deletes, List.of());

@@ -1,5 +1,4 @@
 package dev.lanternfish.tables;
-import dev.lanternfish.tables.schema.TableSchema;
 
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -16,6 +15,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.copy.ParquetExport;
+import dev.lanternfish.tables.schema.TableSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -346,14 +346,23 @@ class ExportsTest {
         "read_parquet");
   }
 
-@Test void icebergDeletionVectorsRemoveRows() throws IOException {
-InMemoryStore store = new InMemoryStore(); Warehouse theirs = new Warehouse(store);
-ExternalTable table = new ExternalTable(store, TableSchema.ofColumns(List.of(new Column("id", SqlType.BIGINT))));
-table.deleteByVector(table.append(List.of(List.of(7L), List.of(8L), List.of(9L))), List.of(0L, 2L));
-assertThat(theirs.read(theirs.files("iceberg", table.metadataLocation()))).containsExactly(List.of(8L)); }
+  @Test
+  void icebergDeletionVectorsRemoveRows() throws IOException {
+    InMemoryStore store = new InMemoryStore();
+    Warehouse theirs = new Warehouse(store);
+    ExternalTable table =
+        new ExternalTable(store, TableSchema.ofColumns(List.of(new Column("id", SqlType.BIGINT))));
+    table.deleteByVector(
+        table.append(List.of(List.of(7L), List.of(8L), List.of(9L))), List.of(0L, 2L));
+    assertThat(theirs.read(theirs.files("iceberg", table.metadataLocation())))
+        .containsExactly(List.of(8L));
+  }
 
-@Test void icebergStructsFollowTheTablesSchema() throws Exception {
-Python.run(directory, """
+  @Test
+  void icebergStructsFollowTheTablesSchema() throws Exception {
+    Python.run(
+        directory,
+        """
     import os, pyarrow as pa
     from pyiceberg.catalog.sql import SqlCatalog
     from pyiceberg.types import StringType
@@ -366,5 +375,7 @@ Python.run(directory, """
         change.add_column('region', StringType())
     with table.update_spec() as change: change.add_identity('region')
     """);
-assertThat(read("iceberg", directory.resolve("t"))).containsExactly("id|comments|region", "1|[{\"new\": 1, \"Author\": \"ana\"}]|NULL"); }
+    assertThat(read("iceberg", directory.resolve("t")))
+        .containsExactly("id|comments|region", "1|[{\"new\": 1, \"Author\": \"ana\"}]|NULL");
+  }
 }

@@ -1,7 +1,4 @@
 package dev.lanternfish.tables;
-import java.io.IOException;
-import org.apache.iceberg.RowDelta;
-import org.apache.iceberg.deletes.BaseDVFileWriter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,6 +9,7 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.ParquetFileWriter;
 import dev.lanternfish.tables.schema.TableSchema;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,10 +19,12 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 
@@ -67,14 +67,19 @@ final class ExternalTable implements TableOperations {
   }
 
   void deleteByVector(String dataFile, List<Long> positions) throws IOException {
-table.updateProperties().set("format-version", "3").commit();
-var vectors = new BaseDVFileWriter(() -> io.newOutputFile(store.uri("theirs/vectors.puffin")), _ -> null);
-try (vectors) {
-vectors.delete("another file", 1, table.spec(), null);
-positions.forEach(position -> vectors.delete(dataFile, position, table.spec(), null)); }
-RowDelta delta = table.newRowDelta(); vectors.result().deleteFiles().forEach(delta::addDeletes); delta.commit(); }
+    table.updateProperties().set("format-version", "3").commit();
+    var vectors =
+        new BaseDVFileWriter(() -> io.newOutputFile(store.uri("theirs/vectors.puffin")), _ -> null);
+    try (vectors) {
+      vectors.delete("another file", 1, table.spec(), null);
+      positions.forEach(position -> vectors.delete(dataFile, position, table.spec(), null));
+    }
+    RowDelta delta = table.newRowDelta();
+    vectors.result().deleteFiles().forEach(delta::addDeletes);
+    delta.commit();
+  }
 
-void deleteEqual(String column, List<List<Object>> rows) {
+  void deleteEqual(String column, List<List<Object>> rows) {
     delete(
         FileMetadata.deleteFileBuilder(table.spec())
             .ofEqualityDeletes(table.schema().findField(column).fieldId()),

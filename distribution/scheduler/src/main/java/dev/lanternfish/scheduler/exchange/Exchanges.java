@@ -5,9 +5,7 @@ import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.Topic;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,7 +77,7 @@ public final class Exchanges {
       } else if (message == Message.OPEN) {
         outlet.onOpen(sender);
       } else if (message == Message.PAGE) {
-        outlet.onPage(sender, Slices.wrappedBuffer(ByteBufUtil.getBytes(bytes)));
+        outlet.onPage(sender, bytes);
       } else {
         outlet.onEnd(sender);
       }

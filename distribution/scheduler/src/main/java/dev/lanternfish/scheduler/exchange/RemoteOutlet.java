@@ -2,24 +2,29 @@ package dev.lanternfish.scheduler.exchange;
 
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.exec.Signal;
 import dev.lanternfish.exec.exchange.Outlet;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The pages that other tasks have sent to this one. Their windows are its bound. */
 public final class RemoteOutlet implements Outlet {
   record Sender(Link link, long inlet) {}
 
-  private record Entry(Sender sender, Slice page) {}
+  private record Entry(Sender sender, int length, Supplier<Slice> page) {}
 
   private final long id;
   private final Reservation memory;
@@ -75,13 +80,25 @@ public final class RemoteOutlet implements Outlet {
     }
   }
 
-  void onPage(Sender sender, Slice page) {
+  /** A page for which the heap has no room fails its reader, and not the link that others share. */
+  void onPage(Sender sender, ByteBuf message) {
+    int length = message.readableBytes();
+    Supplier<Slice> page;
+    try {
+      Slice copy = Slices.wrappedBuffer(ByteBufUtil.getBytes(message));
+      page = () -> copy;
+    } catch (OutOfMemoryError e) {
+      page =
+          () -> {
+            throw SqlException.from(e);
+          };
+    }
     synchronized (this) {
       if (closed) {
         return;
       }
-      entries.add(new Entry(sender, page));
-      bytes += page.length();
+      entries.add(new Entry(sender, length, page));
+      bytes += length;
       memory.forceResize(bytes);
     }
     changed.fire();
@@ -104,11 +121,11 @@ public final class RemoteOutlet implements Outlet {
       if (entry == null) {
         return null;
       }
-      bytes -= entry.page().length();
+      bytes -= entry.length();
       memory.forceResize(bytes);
     }
     reply(entry.sender(), Message.TAKEN);
-    return PageCodec.decode(entry.page());
+    return PageCodec.decode(entry.page().get());
   }
 
   @Override

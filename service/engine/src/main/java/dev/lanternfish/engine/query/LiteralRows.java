@@ -1,16 +1,23 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.ConstantFolder;
+import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.sql.BoundStatement;
+import io.trino.spi.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Recognises the statements whose rows are spelled out in their own text. */
+/** Recognises and computes the statements whose rows are spelled out in their own text. */
 final class LiteralRows {
   private LiteralRows() {}
 
@@ -25,6 +32,46 @@ final class LiteralRows {
     return statement instanceof BoundStatement.Rows rows
         && isMadeOf(
             rows.query(), 1, term -> term instanceof Term.Literal || term instanceof Variable);
+  }
+
+  /** The rows of such an INSERT. Planning and starting a task for them would take far longer. */
+  static Page compute(Query query, StatementContext context) {
+    List<Variable> columns = new ArrayList<>();
+    return project(compute(query.rel(), columns, context), columns, query.outputs(), context);
+  }
+
+  private static Page compute(Rel rel, List<Variable> columns, StatementContext context) {
+    if (rel instanceof Rel.Compute compute) {
+      Page input = compute(compute.input(), columns, context);
+      Page wider =
+          project(
+              input,
+              columns,
+              Stream.concat(columns.stream(), compute.assignments().stream().map(Assignment::value))
+                  .toList(),
+              context);
+      compute.assignments().forEach(assignment -> columns.add(assignment.variable()));
+      return wider;
+    }
+    Rel.Rows values = (Rel.Rows) rel;
+    columns.addAll(values.variables());
+    return Values.page(
+        Terms.types(columns),
+        values.rows().stream()
+            .map(
+                row ->
+                    row.stream()
+                        .map(
+                            term -> ConstantFolder.evaluate(Terms.toExpr(term, List.of()), context))
+                        .toList())
+            .toList());
+  }
+
+  private static Page project(
+      Page page, List<Variable> columns, List<Term> terms, StatementContext context) {
+    return new PageProcessor(
+            null, terms.stream().map(term -> Terms.toExpr(term, columns)).toList(), context)
+        .process(page);
   }
 
   private static boolean isMadeOf(Query query, int maxRows, Predicate<Term> allowed) {

@@ -145,13 +145,14 @@ public final class Writes {
 
   private long hold(BoundStatement.Append bound) {
     Table table = table(bound.table());
-    RowStream stream = queries.stream(bound.query());
-    long rows = 0;
-    for (Page page = stream.next(); page != null; page = stream.next()) {
-      scope.transaction().hold(table, page);
-      rows += page.getPositionCount();
+    Page page;
+    try (var _ = scope.activity().effort()) {
+      page = LiteralRows.compute(bound.query(), scope.context());
     }
-    return rows;
+    if (page.getPositionCount() > 0) {
+      scope.transaction().hold(table, page);
+    }
+    return page.getPositionCount();
   }
 
   private long rewrite(BoundStatement.Rewrite bound) {

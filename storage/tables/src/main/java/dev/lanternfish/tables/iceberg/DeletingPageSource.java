@@ -1,13 +1,4 @@
 package dev.lanternfish.tables.iceberg;
-import org.apache.iceberg.io.FileIO;
-import java.io.IOException;
-import dev.lanternfish.store.StoreException;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.deletes.PositionDeleteIndex;
-import org.apache.iceberg.io.SeekableInputStream;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.DeleteFile;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +8,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.parquet.Channel;
@@ -26,6 +18,7 @@ import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.connector.SourcePage;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,7 +28,14 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64Bitmap;
@@ -54,7 +54,9 @@ final class DeletingPageSource implements PageSource {
   private final PageSource rows;
 
   DeletingPageSource(
-      ParquetFiles parquet, FileIO files, Split split,
+      ParquetFiles parquet,
+      FileIO files,
+      Split split,
       List<BlockMetadata> rowGroups,
       List<Channel> visible,
       BiFunction<ScanSource.File, Integer, FileColumn> locate) {
@@ -63,8 +65,11 @@ final class DeletingPageSource implements PageSource {
     List<Channel> channels = new ArrayList<>(visible);
     channels.add(Channel.Hidden.ROW_NUMBER);
     for (Split.DeleteFile delete : split.deletes()) {
-      if (delete.vector() instanceof Split.Vector vector) { loadVector(files, delete.file(), vector, split.file().uri()); continue; }
-List<Integer> fields = delete.equalityFields();
+      if (delete.vector() instanceof Split.Vector vector) {
+        loadVector(files, delete.file(), vector, split.file().uri());
+        continue;
+      }
+      List<Integer> fields = delete.equalityFields();
       if (fields.isEmpty()) {
         loadPositions(delete.file(), split.file().uri());
         continue;
@@ -87,14 +92,30 @@ List<Integer> fields = delete.equalityFields();
     rows = parquet.read(split.file(), rowGroups, channels);
   }
 
-  private void loadVector(FileIO files, ScanSource.File file, Split.Vector vector, String dataFile) {
-DeleteFile described = FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned()).ofPositionDeletes().withFormat(FileFormat.PUFFIN).withPath(file.uri()).withFileSizeInBytes(file.bytes()).withRecordCount(vector.rows()).withReferencedDataFile(dataFile).withContentOffset(vector.offset()).withContentSizeInBytes(vector.length()).build();
-try (SeekableInputStream puffin = files.newInputFile(file.uri()).newStream()) {
-puffin.seek(vector.offset());
-PositionDeleteIndex.deserialize(puffin.readNBytes(Math.toIntExact(vector.length())), described).forEach(positions::addLong);
-} catch (IOException | IllegalArgumentException | IllegalStateException e) { throw StoreException.damaged(file.uri(), e); } }
+  private void loadVector(
+      FileIO files, ScanSource.File file, Split.Vector vector, String dataFile) {
+    DeleteFile described =
+        FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+            .ofPositionDeletes()
+            .withFormat(FileFormat.PUFFIN)
+            .withPath(file.uri())
+            .withFileSizeInBytes(file.bytes())
+            .withRecordCount(vector.rows())
+            .withReferencedDataFile(dataFile)
+            .withContentOffset(vector.offset())
+            .withContentSizeInBytes(vector.length())
+            .build();
+    try (SeekableInputStream puffin = files.newInputFile(file.uri()).newStream()) {
+      puffin.seek(vector.offset());
+      PositionDeleteIndex.deserialize(
+              puffin.readNBytes(Math.toIntExact(vector.length())), described)
+          .forEach(positions::addLong);
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      throw StoreException.damaged(file.uri(), e);
+    }
+  }
 
-private void loadPositions(ScanSource.File file, String dataFile) {
+  private void loadPositions(ScanSource.File file, String dataFile) {
     Footer footer = parquet.footer(file);
     NestedField path = MetadataColumns.DELETE_FILE_PATH;
     NestedField position = MetadataColumns.DELETE_FILE_POS;

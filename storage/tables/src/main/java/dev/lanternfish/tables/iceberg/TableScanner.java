@@ -1,5 +1,4 @@
 package dev.lanternfish.tables.iceberg;
-import org.apache.iceberg.DeleteFile;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -32,6 +31,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
@@ -147,7 +147,8 @@ public final class TableScanner implements Scanner {
     List<Channel> channels = Channel.of(scan, columns);
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels)
-        : new DeletingPageSource(parquet, metadata, split, rowGroups, channels, (file, id) -> locate(table, file, id));
+        : new DeletingPageSource(
+            parquet, metadata, split, rowGroups, channels, (file, id) -> locate(table, file, id));
   }
 
   @Override
@@ -226,14 +227,22 @@ public final class TableScanner implements Scanner {
   }
 
   private static Split.DeleteFile deleteFile(DeleteFile delete) {
-if (delete.format() == FileFormat.PUFFIN) {
-return new Split.DeleteFile(new ScanSource.File(delete.location(), delete.fileSizeInBytes(), 0), List.of(), new Split.Vector(delete.contentOffset(), delete.contentSizeInBytes(), delete.recordCount())); }
-return new Split.DeleteFile(file(delete), delete.content() == FileContent.EQUALITY_DELETES ? delete.equalityFieldIds() : List.of(), null); }
+    if (delete.format() == FileFormat.PUFFIN) {
+      return new Split.DeleteFile(
+          new ScanSource.File(delete.location(), delete.fileSizeInBytes(), 0),
+          List.of(),
+          new Split.Vector(
+              delete.contentOffset(), delete.contentSizeInBytes(), delete.recordCount()));
+    }
+    return new Split.DeleteFile(
+        file(delete),
+        delete.content() == FileContent.EQUALITY_DELETES ? delete.equalityFieldIds() : List.of(),
+        null);
+  }
 
-private static ScanSource.File file(ContentFile<?> file) {
+  private static ScanSource.File file(ContentFile<?> file) {
     if (file.format() != FileFormat.PARQUET) {
-      throw SqlException.unsupported(
-           "an Iceberg file in " + file.format() + " format");
+      throw SqlException.unsupported("an Iceberg file in " + file.format() + " format");
     }
     return new ScanSource.File(file.location(), file.fileSizeInBytes(), 0);
   }
