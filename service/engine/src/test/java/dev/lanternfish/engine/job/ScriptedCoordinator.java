@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.base.Defaults;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.ControlPlane;
@@ -17,12 +19,14 @@ import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Storage;
 import io.trino.spi.Page;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +52,12 @@ public final class ScriptedCoordinator implements AutoCloseable {
   /** One that has been started. */
   static final class Plan implements Execution {
     final StatementContext context;
+    final Submitter submitter;
     final CompletableFuture<Void> end = new CompletableFuture<>();
     volatile long calls;
 
-    Plan(StatementContext context) {
+    Plan(StatementContext context, Submitter submitter) {
+      this.submitter = submitter;
       this.context = context;
     }
 
@@ -97,8 +103,8 @@ public final class ScriptedCoordinator implements AutoCloseable {
             cluster,
             catalog,
             new Storage(store, S3Settings.NONE),
-            (_, context, _, _) -> {
-              Plan plan = new Plan(context);
+            (_, context, _, submitter) -> {
+              Plan plan = new Plan(context, submitter);
               started.add(plan);
               return plan;
             },
@@ -119,6 +125,14 @@ public final class ScriptedCoordinator implements AutoCloseable {
     try (LocalSession session = coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
       session.query(sql);
     }
+  }
+
+  /** Forms a cluster with another, and from then on does run its periodic tasks. */
+  void joinAndStart(ScriptedCoordinator other) {
+    cluster.start();
+    other.cluster.start();
+    await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().members().size() == 2);
+    coordinator.start("password");
   }
 
   /** Starts the scheduled runs that are due at a time. */
