@@ -29,6 +29,14 @@ In the simulation, 100 bad rows in 20,000 take 3 tries each and no probe. A lone
 One exception stays. While an owner has asked about fewer than 100 rows for a site, an error that names the input as too long or filtered is believed. Proof would cost such a
 query seconds and more probes than it has rows. A question that splits long texts always believes "too long", since that is how it finds their size.
 
+## Calm times
+
+The rule passed 1,000 random schedules, and then put 5 NULLs in 100,000 rows on a real cluster, under 15 s of 90% failures and then 5%. The fake model fails a request when its answer
+is due, and the simulated one failed at once. So a row could fail many times in the bad spell, meet a 30 s straggler, and fail once more. By then half a minute of calm had made
+its earlier failures look rare. My first imitation did not show it in 50,000 rows, and showed one in 600,000. With 5% stragglers that fail when due, it failed at once.
+
+Each failure now counts as no rarer than others' failures were at its own time. The pooled test stays as a floor, since it is what copes with small counts.
+
 ## When it is nobody's row
 
 A gateway that refuses everything, probes too, fails the statement. One that refuses nine requests in ten must not, so a job waits for 100 refused probes in a row,

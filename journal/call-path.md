@@ -56,8 +56,22 @@ A schedule takes about 80 ms.
 It found a hang within its first seven seeds. A statement with a budget needed a probe and had no rows queued, so it claimed no budget, and the probe never went. Its
 first run beside checked packing found that an embedding model with `pack_rows` was audited like a chat model.
 
-MUTANTS
+Four bugs are planted around the real code on every run. Once, 22 more were planted in its source, one at a time: an unstored failure, an unbilled abort, a leaked permit, a shifted
+batch and so on. The simulated tests caught all 22, and the random schedules alone 19. The author of the tests chose them, so that is a ceiling. The simulation also missed a fault
+that a real cluster showed: see [blame](blame.md#calm-times).
 
 ## CPU
 
-CPUFIG
+The reference job, both versions side by side on an overloaded 32-core machine, in seconds of thread time, one run each:
+
+| threads | 26a98fa | first version | with the changes below |
+|---|---|---|---|
+| call loops | 66.4 | 72.8 | 68.1 |
+| answer store | 10.5 | 13.8 | 12.4 |
+| whole cluster, other changes included | 181 | 210 | 202 |
+
+The aim was no more than before, and it is missed by a little in the loops and by 12% in all. Most of the rest is in the drivers, their timers and the compilers.
+
+Telling askers which calls have left flushed the links too often, since that was urgent at an eighth of a lane's queue. It is now urgent when it equals the queue. A long statement
+with no limit reports every 600 ms, not 200, and a request's length no longer churns the HTTP/2 header table. Before those, linked hash sets for each call's state took 6% of the loop's
+samples, mostly in cache misses, and became intrusive lists. The largest single cost left is parsing the reply as a tree, at 13%.

@@ -36,6 +36,14 @@ On a real cluster of 3 workers and a busy machine, one run each, the overnight j
 
 The command is `bench job --workers 3 --placement ALL_OPEN --repeats 0 --answer-tokens 50 --tokens-per-minute 20000000 --rows 200000`.
 
+Summaries alone, on 150,000 rows of 500 bytes with answers of 50 tokens, from start to commit. No request was refused.
+
+| rule and full cap | seconds | share of the limit | at 26a98fa |
+|---|---|---|---|
+| `prompt_plus_cap`, 256 | 106.9 | 79% | 48%, by arithmetic |
+| `prompt_plus_cap`, 4,096 | 109.3 | 77% | 4% |
+| `usage` | 88.5 | 95% | |
+
 ## Turns
 
 A turn now weighs the share of a second's quota that it uses, in requests or in tokens, whichever is more. Weighing by tokens alone would be unfair where requests bind. The jobs' floor

@@ -3,6 +3,8 @@ package dev.lanternfish.calls.batch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.gateway.provider.Result;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,11 @@ final class Evidence {
   static final class Suspect {
     private final Period since;
     private Period lastStrikeIn;
+    private Period strikeBeforeIn;
+
+    /** For each strike but the first, how often others failed just then. */
+    private final List<Double> ratesAtStrikes = new ArrayList<>(0);
+
     int failures;
 
     /** Failures of requests that held only this row, with a reply to another between each two. */
@@ -53,6 +60,7 @@ final class Evidence {
     private Suspect(Period since) {
       this.since = since;
       lastStrikeIn = since;
+      strikeBeforeIn = since;
     }
 
     long failedAt() {
@@ -104,6 +112,7 @@ final class Evidence {
       suspect.strikes++;
     }
     suspect.failures++;
+    suspect.strikeBeforeIn = suspect.lastStrikeIn;
     suspect.lastStrikeIn = periodOf(now);
     return suspect;
   }
@@ -119,23 +128,38 @@ final class Evidence {
 
   /**
    * Fisher's exact test: were the suspect no worse than the requests sent since its first failure,
-   * how likely would its further strikes be?
+   * how likely would its further strikes be? No strike counts as rarer than failures were at its
+   * own time, or a calm minute would convict for what happened in a bad one. Each is judged once.
    */
   boolean convicts(Suspect suspect) {
+    List<Double> rates = suspect.ratesAtStrikes;
+    if (rates.size() >= suspect.strikes - 1) {
+      return false;
+    }
+    Others lately = othersAfter(suspect.strikeBeforeIn);
+    rates.add(lately.failures() / Math.max(1, lately.failures() + lately.replies()));
     if (suspect.strikes < suspect.fewestStrikes) {
       return false;
     }
-    double replies = 0;
-    double innocent = 0;
-    for (Period period = suspect.since.next; period != null; period = period.next) {
-      replies += period.replies;
-      innocent += period.innocentFailures;
-    }
+    Others all = othersAfter(suspect.since);
     double chance = 1;
-    for (int strike = 1; strike < suspect.strikes; strike++) {
-      chance *= (innocent + strike) / (innocent + replies + strike);
+    for (int strike = 1; strike <= rates.size(); strike++) {
+      double pooled = (all.failures() + strike) / (all.failures() + all.replies() + strike);
+      chance *= Math.max(pooled, rates.get(strike - 1));
     }
     return chance * suspects < WRONG_BLAME;
+  }
+
+  private record Others(double replies, double failures) {}
+
+  private static Others othersAfter(Period start) {
+    double replies = 0;
+    double failures = 0;
+    for (Period period = start.next; period != null; period = period.next) {
+      replies += period.replies;
+      failures += period.innocentFailures;
+    }
+    return new Others(replies, failures);
   }
 
   /** A row that was first sent then has its value. */

@@ -60,6 +60,19 @@ class BlameTest extends Simulated {
   }
 
   @Test
+  void calmTimesDoNotMakeFailuresInBadOnesLookRare() {
+    start(3, new Quota(3000, 0, 0, 0));
+    gateway.tailShare = 0.05;
+    Run job = world.job(rows("row", 100_000)).with(run -> run.window = 8000).start();
+    world.time.run(3);
+    gateway.lateFailShare = 0.9;
+    world.time.run(15);
+    gateway.lateFailShare = 0.05;
+
+    job.finish().assertRight();
+  }
+
+  @Test
   void badRowsAmongGoodOnesNeedNoProbeAndFewTries() {
     List<String> texts =
         IntStream.range(0, 20_000)

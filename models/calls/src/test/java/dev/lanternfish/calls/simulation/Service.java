@@ -77,6 +77,10 @@ final class Service {
   double failShare;
   int failStatus = 500;
   Duration retryAfter = Duration.ZERO;
+
+  /** The share that fail with a 500 when their answer is due, however long that took. */
+  double lateFailShare;
+
   boolean unreachable;
   boolean cutsEveryAnswer;
   int mostInputs = Integer.MAX_VALUE;
@@ -245,6 +249,9 @@ final class Service {
               hangUp(connection);
             } else if (end(connection, listener)) {
               arrival.readAt = time.now();
+              if (lateFailShare > 0 && time.random.nextDouble() < lateFailShare) {
+                arrival.status = 500;
+              }
               listener.replied(new Reply(arrival.status, retryAfter, false, body));
             }
           },
