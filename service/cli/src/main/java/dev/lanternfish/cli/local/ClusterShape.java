@@ -71,6 +71,10 @@ public record ClusterShape(
     return new ClusterShape(count, coordinators, port, store, workerMemory, coordinatorMemory);
   }
 
+  public ClusterShape withStore(NodeConfig.Store other) {
+    return new ClusterShape(workers, coordinators, port, other, workerMemory, coordinatorMemory);
+  }
+
   public ClusterShape withWorkerMemory(NodeMemory memory) {
     return new ClusterShape(workers, coordinators, port, store, memory, coordinatorMemory);
   }

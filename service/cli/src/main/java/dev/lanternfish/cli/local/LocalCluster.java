@@ -49,6 +49,7 @@ public final class LocalCluster {
 
   private final Path dir;
   private final Map<String, String> nodeEnvironment;
+  private final Hosts hosts;
 
   public LocalCluster(Path dir) {
     this(dir, Map.of());
@@ -56,6 +57,11 @@ public final class LocalCluster {
 
   /** With variables for the nodes, beyond those of this process. */
   public LocalCluster(Path dir, Map<String, String> nodeEnvironment) {
+    this(dir, nodeEnvironment, Hosts.LOOPBACK);
+  }
+
+  public LocalCluster(Path dir, Map<String, String> nodeEnvironment, Hosts hosts) {
+    this.hosts = hosts;
     this.dir = dir.toAbsolutePath().normalize();
     this.nodeEnvironment = nodeEnvironment;
   }
@@ -149,7 +155,7 @@ public final class LocalCluster {
     return new TreeMap<>(
         Map.of(
             "PGHOST",
-            "127.0.0.1",
+            host(coordinator),
             "PGPORT",
             Integer.toString(saved.shape.port() + coordinator),
             "PGUSER",
@@ -161,7 +167,7 @@ public final class LocalCluster {
   }
 
   public String jdbcUrl(int coordinator) throws IOException {
-    return "jdbc:postgresql://127.0.0.1:"
+    return "jdbc:postgresql://" + host(coordinator) + ":"
         + (saved().shape.port() + coordinator)
         + "/"
         + QualifiedName.DATABASE;
@@ -171,6 +177,10 @@ public final class LocalCluster {
   public Connection connect(int coordinator) throws IOException, SQLException {
     return DriverManager.getConnection(
         jdbcUrl(coordinator), Bootstrap.ADMINISTRATOR, saved().adminPassword);
+  }
+
+  private String host(int coordinator) throws IOException {
+    return hosts.address(new LocalNode(dir, saved().shape, Role.COORDINATOR, coordinator));
   }
 
   private void initStore(NodeConfig.Store location) {
@@ -212,7 +222,7 @@ public final class LocalCluster {
     try {
       for (LocalNode node : nodesOf(saved.shape)) {
         if (!node.status().up()) {
-          started.put(node, node.start(environment));
+          started.put(node, node.start(environment, hosts));
         }
       }
       awaitServing(started);

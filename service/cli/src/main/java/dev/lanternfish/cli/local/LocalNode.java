@@ -54,7 +54,7 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
     awaitExit(Instant.now().plusSeconds(30));
   }
 
-  Process start(Map<String, String> environment) throws IOException {
+  Process start(Map<String, String> environment, Hosts hosts) throws IOException {
     NodeMemory memory = role == Role.WORKER ? shape.workerMemory() : shape.coordinatorMemory();
     List<String> options = new ArrayList<>(Jvm.forNode(memory));
     // The nodes share the machine, so each sizes its thread pools for a part of it.
@@ -66,6 +66,7 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
                 "node",
                 "--name=" + name(),
                 "--role=" + roleName(),
+                "--listen=" + hosts.address(this),
                 "--store=" + shape.store().location(),
                 "--dir=" + dir(),
                 "--memory=" + memory,
@@ -85,6 +86,7 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
         Jvm.command(options, arguments)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+    process.command().addAll(0, hosts.launcher(this));
     process.environment().putAll(environment);
     return process.start();
   }

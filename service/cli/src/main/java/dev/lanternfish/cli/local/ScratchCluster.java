@@ -18,8 +18,12 @@ public final class ScratchCluster implements AutoCloseable {
   }
 
   public ScratchCluster(Map<String, String> nodeEnvironment) throws IOException {
+    this(nodeEnvironment, Hosts.LOOPBACK);
+  }
+
+  public ScratchCluster(Map<String, String> nodeEnvironment, Hosts hosts) throws IOException {
     dir = Files.createTempDirectory("lanternfish-");
-    cluster = new LocalCluster(dir, nodeEnvironment);
+    cluster = new LocalCluster(dir, nodeEnvironment, hosts);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -10,9 +10,6 @@ import java.util.stream.Stream;
 
 /** The calls that count against one statement's LIMIT, and how many more than n it may make. */
 record CallCount(Query query, History history, Limits limits) {
-  /** A node can still be given up for lost this long after its fault was undone. */
-  private static final double AFTERMATH_SECONDS = 5;
-
   /** How far the time of a fault may be ahead of the gateway's clock. */
   private static final double CLOCK_ERROR_SECONDS = 0.1;
 
@@ -95,8 +92,7 @@ record CallCount(Query query, History history, Limits limits) {
       return 0;
     }
     return history.all(Outage.class).stream()
-        .filter(outage -> outage.began() <= to)
-        .filter(outage -> from <= outage.ended() + AFTERMATH_SECONDS)
+        .filter(outage -> outage.overlaps(from, to))
         .count();
   }
 

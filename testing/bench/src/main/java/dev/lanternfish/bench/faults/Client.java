@@ -5,7 +5,8 @@ import dev.lanternfish.cli.demo.Sql;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -30,7 +31,7 @@ final class Client implements AutoCloseable {
   final Random random;
 
   private final Logins logins;
-  private final Map<Integer, Sql> sessions = new HashMap<>();
+  private final Map<Integer, Sql> sessions = new ConcurrentHashMap<>();
 
   Client(Logins logins, Recorder recorder, long seed) {
     this.logins = logins;
@@ -40,7 +41,11 @@ final class Client implements AutoCloseable {
 
   /** A client for another thread. */
   Client fork() {
-    return new Client(logins, recorder, random.nextLong());
+    return fork(UnaryOperator.identity());
+  }
+
+  Client fork(UnaryOperator<Logins> change) {
+    return new Client(change.apply(logins), recorder, random.nextLong());
   }
 
   <T> T oneOf(T[] choices) {
@@ -106,7 +111,7 @@ final class Client implements AutoCloseable {
     Sql session = sessions.get(coordinator);
     if (session == null || session.connection().isClosed()) {
       Properties properties = new Properties();
-      properties.setProperty("user", "admin");
+      properties.setProperty("user", logins.user());
       properties.setProperty("password", logins.password());
       properties.setProperty("loginTimeout", "10");
       properties.setProperty("socketTimeout", Long.toString(PATIENCE.toSeconds()));

@@ -3,6 +3,7 @@ package dev.lanternfish.bench.faults;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a client saw. Times are seconds on the gateway's clock. */
@@ -12,6 +13,10 @@ sealed interface Event {
   record Ids(long first, long count) {
     boolean contain(long id) {
       return id >= first && id < first + count;
+    }
+
+    LongStream stream() {
+      return LongStream.range(first, first + count);
     }
 
     String condition() {
@@ -87,14 +92,54 @@ sealed interface Event {
   /** A job stood cancelled from this time, until the gateway was asked for its last request. */
   record Halt(String tag, double at, double lastArrival) implements Event {}
 
+  /** The life of a job, from its submission to its end. */
+  record JobRan(String tag, JobShape shape, double began, double ended) implements Event {}
+
+  /** What a running job said of itself. */
+  record JobSeen(String name, double at, double progress, @Nullable String waitingFor)
+      implements Event {}
+
+  /**
+   * The table of an UPDATE or MERGE job, after the job.
+   *
+   * @param reported the count that the job gave
+   * @param rowsByChanges the rows by how often they were changed
+   * @param keptLateRow whether a row that another writer added meanwhile is still there, unchanged
+   */
+  record Rewrite(
+      JobShape shape,
+      Prompt prompt,
+      Ids ids,
+      Fate fate,
+      long reported,
+      Map<Integer, List<Row>> rowsByChanges,
+      boolean keptLateRow)
+      implements Event {}
+
+  /** From this time no packet reached the client of a statement, whose connection stayed open. */
+  record Vanished(String tag, double at) implements Event {}
+
+  /** By this time the user of the statements with this tag had lost a right that they need. */
+  record Revoked(String tag, String how, double at) implements Event {}
+
+  /** A statement that needs a right which its user had lost. */
+  record AfterRevoke(String how, String sql, Reply reply) implements Event {}
+
   /** A result that the client could tell was wrong without the rest of the record. */
   record Surprise(Violation violation) implements Event {}
 
   /** Any statement's error, for the report. */
   record Failure(String sql, Reply reply) implements Event {}
 
-  /** Nodes were killed, stopped or frozen for this time, and so may have lost replies. */
-  record Outage(double began, double ended) implements Event {}
+  /** Nodes were killed, stopped, frozen or cut off for this time, and so may have lost replies. */
+  record Outage(double began, double ended) implements Event {
+    /** A node can still be given up for lost this long after its fault was undone. */
+    private static final double AFTERMATH_SECONDS = 5;
+
+    boolean overlaps(double from, double to) {
+      return began <= to && from <= ended + AFTERMATH_SECONDS;
+    }
+  }
 
   /** A fault or a change of the quota, to read the rest by. */
   record Note(double at, String text) implements Event {}

@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.faults;
 
+import com.google.common.collect.ImmutableSet;
+
 /** What can befall a cluster on one machine. */
 public enum Fault {
   KILL_WORKER,
@@ -18,7 +20,40 @@ public enum Fault {
   KILL_ALL,
   WIPE_ALL,
   /** Every request fails with a 500. */
-  GATEWAY_OUTAGE;
+  GATEWAY_OUTAGE,
+  /** From 30% to 90% of requests get a 500, a reset or broken JSON. */
+  FLAKY_GATEWAY,
+  /** Three times, any one of MinIO's nodes is killed and started again. */
+  RESTART_STORE_NODE(Needs.MINIO),
+  PAUSE_STORE(Needs.MINIO),
+  /** From the other nodes, as are the next three. */
+  CUT_WORKER(Needs.NETWORK),
+  CUT_KEEPER(Needs.NETWORK),
+  /** It still hears them. */
+  MUTE_COORDINATOR(Needs.NETWORK),
+  /** The keeper and half of the workers. */
+  SPLIT_NODES(Needs.NETWORK),
+  CUT_WORKER_FROM_GATEWAY(Needs.NETWORK),
+  /** Short cuts of all workers, after each of which their buffered requests arrive at once. */
+  FLICKER_GATEWAY(Needs.NETWORK),
+  CUT_WORKER_FROM_STORE(Needs.NETWORK, Needs.MINIO),
+  /** From the other nodes and the store, but not from its clients. */
+  ISOLATE_KEEPER(Needs.NETWORK, Needs.MINIO);
+
+  private enum Needs {
+    NETWORK,
+    MINIO
+  }
+
+  private final ImmutableSet<Needs> needs;
+
+  Fault(Needs... needs) {
+    this.needs = ImmutableSet.copyOf(needs);
+  }
+
+  boolean isPossible(boolean network, boolean minio) {
+    return (network || !needs.contains(Needs.NETWORK)) && (minio || !needs.contains(Needs.MINIO));
+  }
 
   /** The share of requests that fail with a 500 at other times. */
   static final double USUAL_FAILURE_SHARE = 0.005;

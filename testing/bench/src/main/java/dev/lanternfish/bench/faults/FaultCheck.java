@@ -48,6 +48,13 @@ public final class FaultCheck {
   public static Report run(
       Logins logins, FakeModelClient gateway, Limits limits, long seed, Faults faults)
       throws IOException, InterruptedException {
+    return run(logins, gateway, limits, seed, faults, List.of());
+  }
+
+  /** With further clients, which need more than a connection. */
+  static Report run(
+      Logins logins, FakeModelClient gateway, Limits limits, long seed, Faults faults, List<Load.Step> extras)
+      throws IOException, InterruptedException {
     gateway.configure(
         Map.of(
             "quota",
@@ -65,15 +72,15 @@ public final class FaultCheck {
             "shuffle_embeddings",
             true));
     gateway.reset();
-    History history = new FaultCheck(logins, gateway, limits, seed).record(faults);
+    History history = new FaultCheck(logins, gateway, limits, seed).record(faults, extras);
     return new Report(history, limits);
   }
 
-  private History record(Faults faults) throws IOException, InterruptedException {
+  private History record(Faults faults, List<Load.Step> extras) throws IOException, InterruptedException {
     try (client) {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
       recorder.note("the load begins");
-      try (Load load = new Load(client, gateway, limits.quota())) {
+      try (Load load = new Load(client, gateway, limits.quota(), extras)) {
         faults.inflict(recorder);
         recorder.note("the faults are over");
         load.finish();
@@ -82,6 +89,7 @@ public final class FaultCheck {
       recorder.beginCalm();
       recorder.note("the cluster has recovered");
       runEveryKind();
+      runSlowKinds(extras);
       await(CANCEL, "every buffer is free", Duration.ofSeconds(5), this::isIdle);
       // Long enough for a late request of the last statement to show.
       Thread.sleep(3000);
@@ -134,6 +142,19 @@ public final class FaultCheck {
       new Picker(client, limits.quota()).pick(kind);
     }
     new Spender(client, limits.quota()).overspend();
+  }
+
+  /** These mostly wait, so they run together. */
+  private void runSlowKinds(List<Load.Step> extras) {
+    List<Load.Step> steps = new ArrayList<>(extras);
+    for (Revoker.Kind kind : Revoker.Kind.values()) {
+      steps.add(each -> new Revoker(each).revoke(kind));
+    }
+    for (JobShape shape : JobShape.values()) {
+      steps.add(
+          each -> new JobRunner(each, gateway).run(JobRunner.Kind.UNDISTURBED, shape, limits.quota() / 2));
+    }
+    Load.once(client, steps);
   }
 
   private boolean isIdle() throws InterruptedException {

@@ -7,6 +7,10 @@ import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.cli.local.ClusterShape;
+import dev.lanternfish.cli.local.Hosts;
+import dev.lanternfish.cluster.Member.Role;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -25,6 +29,9 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Load a cluster while it suffers faults, and check every promise from outside.")
 public final class FaultsBench implements Callable<Integer> {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final String INSIDE = "--inside-namespace";
+
   @Option(names = "--seed", description = "New on each run unless given.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
@@ -40,8 +47,23 @@ public final class FaultsBench implements Callable<Integer> {
   @Option(names = "--http", description = "1.1 or 2. Arrival times are exact only on 1.1.")
   String http = "1.1";
 
-  @Option(names = "--faults", split = ",", description = "Each is inflicted once, in random order.")
-  List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+  @Option(names = "--faults", split = ",", description = "Each is inflicted once, in random order. By default all that are possible: ${COMPLETION-CANDIDATES}.")
+  List<Fault> faults = new ArrayList<>();
+
+  @Option(names = "--round-trip", description = "How far away the gateway is. Use with --http 2.")
+  String roundTrip = "0ms";
+
+  @Option(names = "--minio", description = "The minio program, to keep the store on four nodes.")
+  @Nullable Path minio;
+
+  @Option(
+      names = "--network",
+      description =
+          "Give each node a network namespace, for cuts and clients that vanish. Needs unshare, nsenter and ip.")
+  boolean network;
+
+  @Option(names = INSIDE, hidden = true)
+  boolean insideNamespace;
 
   @Option(
       names = "--gateway",
@@ -72,6 +94,13 @@ public final class FaultsBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     checkArgument(quota >= 100 && quota <= 5000, "--quota must be from 100 to 5,000");
     checkArgument(faultTimes == null || !connect.isEmpty(), "--fault-times needs --connect");
+    checkArgument(!network || gateway == null, "--network starts a gateway of its own");
+    for (Fault fault : faults) {
+      checkArgument(isPossible(fault), "%s needs --network, --minio or both", fault);
+    }
+    if (network && !insideNamespace) {
+      return Network.rerunInOwnNamespace(INSIDE);
+    }
     System.out.println("Seed " + seed);
     Report report = connect.isEmpty() ? checkLocal() : checkRemote();
     System.out.println(report);
@@ -87,7 +116,7 @@ public final class FaultsBench implements Callable<Integer> {
       throw new IllegalArgumentException("--connect needs --gateway and PGPASSWORD");
     }
     return FaultCheck.run(
-        new Logins(connect, password),
+        new Logins(connect, Logins.ADMINISTRATOR, password),
         new FakeModelClient(gateway),
         new Limits(workers, quota, http),
         seed,
@@ -96,32 +125,59 @@ public final class FaultsBench implements Callable<Integer> {
 
   private Report checkLocal() throws IOException, InterruptedException {
     if (gateway != null) {
-      return checkLocal(new FakeModelClient(gateway));
+      return checkLocal(new FakeModelClient(gateway), null);
     }
-    try (FakeModelProcess model = FakeModelProcess.start()) {
-      return checkLocal(model.client());
+    try (Network lan = network ? new Network() : null;
+        FakeModelProcess model =
+            FakeModelProcess.start(
+                "--listen=" + (network ? Network.GATEWAY : LOOPBACK), "--round-trip=" + roundTrip)) {
+      return checkLocal(model.client(), lan);
     }
   }
 
-  private Report checkLocal(FakeModelClient model) throws IOException, InterruptedException {
-    try (ScratchCluster scratch = new ScratchCluster()) {
-      LocalCluster cluster = scratch.start(workers, coordinators);
+  private Report checkLocal(FakeModelClient model, @Nullable Network lan)
+      throws IOException, InterruptedException {
+    try (ScratchCluster scratch =
+            new ScratchCluster(StoreNodes.ENVIRONMENT, lan == null ? Hosts.LOOPBACK : lan);
+        StoreNodes store =
+            minio == null
+                ? null
+                : new StoreNodes(
+                    minio, scratch.dir().resolve("minio"), lan == null ? LOOPBACK : Network.STORE)) {
+      ClusterShape shape = ClusterShape.onFreePorts(scratch.dir(), workers, coordinators);
+      LocalCluster cluster = scratch.cluster();
+      cluster.up(store == null ? shape : shape.withStore(store.start()));
       try {
         return FaultCheck.run(
             Logins.of(cluster),
             model,
             new Limits(workers, quota, http),
             seed,
-            new LocalFaults(cluster, model, faults, seed));
+            new LocalFaults(new Testbed(cluster, model, lan, store), chosenFaults(), seed),
+            lan == null
+                ? List.of()
+                : List.of(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
       } finally {
-        if (record != null) {
-          for (LocalNode node : cluster.nodes()) {
-            Files.copy(
-                node.log(),
-                Files.createDirectories(record).resolve(node.log().getFileName()),
-                StandardCopyOption.REPLACE_EXISTING);
-          }
-        }
+        saveLogs(cluster);
+      }
+    }
+  }
+
+  private List<Fault> chosenFaults() {
+    return faults.isEmpty() ? Stream.of(Fault.values()).filter(this::isPossible).toList() : faults;
+  }
+
+  private boolean isPossible(Fault fault) {
+    return fault.isPossible(network, minio != null);
+  }
+
+  private void saveLogs(LocalCluster cluster) throws IOException {
+    if (record != null) {
+      for (LocalNode node : cluster.nodes()) {
+        Files.copy(
+            node.log(),
+            Files.createDirectories(record).resolve(node.log().getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
       }
     }
   }

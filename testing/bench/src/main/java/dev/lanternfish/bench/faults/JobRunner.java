@@ -7,17 +7,28 @@ import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.Rewrite;
+import dev.lanternfish.bench.faults.Event.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs jobs that each want the whole quota. */
 record JobRunner(Client client, FakeModelClient gateway) {
+  /** The id of a row that another writer adds to a job's target, and that the job does not want. */
+  private static final long BYSTANDER = 0;
+
   enum Kind {
     UNDISTURBED,
     CANCELLED_AND_RESUMED,
     CANCELLED
   }
 
-  void run(Kind kind, long rows) throws InterruptedException {
+  void run(Kind kind, JobShape shape, long rows) throws InterruptedException {
     Recorder recorder = client.recorder;
     String name = recorder.newTag("job");
     Prompt prompt = new Prompt(name, Prompt.Function.COMPLETE, client.random.nextBoolean());
@@ -26,38 +37,80 @@ record JobRunner(Client client, FakeModelClient gateway) {
     long lateId = -1 - client.random.nextLong(Long.MAX_VALUE);
     String submit =
         "SUBMIT JOB %s AS %s"
-            .formatted(
-                name, Schema.insert("ledger_b", prompt, ids.condition() + " OR id = " + lateId));
+            .formatted(name, shape.statement(prompt, ids, ids.condition() + " OR id = " + lateId));
     Client.Work submitting = sql -> sql.run(submit);
-    String policy = "SET model_error_policy = 'null'";
+    String policy =
+        prompt.poisoned() || client.random.nextBoolean() ? "SET model_error_policy = 'null'" : "";
 
+    if (shape.changesRows()) {
+      client.insist(shape.createTable(prompt, ids));
+    }
     double began = recorder.now();
     client.insist("SUBMIT " + name, policy, submitting, Reply::succeeded);
     client.insist("INSERT INTO source VALUES (" + lateId + ")");
-    if (kind != Kind.UNDISTURBED && cancel(name)) {
-      if (kind == Kind.CANCELLED) {
-        recorder.add(new Write(prompt, ids, Fate.REFUSED, began, recorder.now()));
-        return;
-      }
-      client.insist(
-          "RESUME " + name,
-          policy,
-          sql -> sql.run("RESUME JOB " + name),
-          reply -> reply.succeeded() || reply.state().equals("55000"));
+    if (shape.changesRows()) {
+      client.insist("INSERT INTO %s VALUES (%d, NULL, 0)".formatted(name, BYSTANDER));
     }
+    boolean cancelled = kind != Kind.UNDISTURBED && cancel(name);
+    AtomicLong count = new AtomicLong();
+    Fate fate = Fate.REFUSED;
+    if (!cancelled || kind == Kind.CANCELLED_AND_RESUMED) {
+      if (cancelled) {
+        client.insist(
+            "RESUME " + name,
+            policy,
+            sql -> sql.run("RESUME JOB " + name),
+            reply -> reply.succeeded() || reply.state().equals("55000"));
+      }
+      fate = await(name, count).fate();
+    }
+    double ended = recorder.now();
+    if (fate == Fate.ACKNOWLEDGED) {
+      client.insist("SUBMIT " + name + " again", policy, submitting, Reply::succeeded);
+    }
+    recorder.add(new JobRan(name, shape, began, ended));
+    recorder.add(
+        shape.changesRows()
+            ? readBack(shape, prompt, ids, fate, count.get())
+            : new Write(prompt, ids, fate, began, ended));
+  }
+
+  private Reply await(String name, AtomicLong count) throws InterruptedException {
     Reply reply =
         client.insist(
             "WAIT FOR " + name,
             "",
-            sql -> sql.run("WAIT FOR JOB " + name),
+            sql ->
+                count.set(
+                    Long.parseLong(
+                        String.valueOf(sql.rows("WAIT FOR JOB " + name).getFirst().getLast()))),
             each -> each.succeeded() || (each.fate() == Fate.REFUSED && hasStopped(name)));
-    recorder.add(new Write(prompt, ids, reply.fate(), began, reply.ended()));
-    recorder.add(new End(name, "SQLSTATE " + reply.state(), reply.ended()));
-    if (reply.succeeded()) {
-      client.insist("SUBMIT " + name + " again", policy, submitting, Reply::succeeded);
-    } else {
-      recorder.surprise(Violation.Promise.PROGRESS, "%s did not go on by itself: %s", name, reply);
+    client.recorder.add(new End(name, "SQLSTATE " + reply.state(), reply.ended()));
+    if (!reply.succeeded()) {
+      client.recorder.surprise(Violation.Promise.JOBS, "%s did not go on by itself: %s", name, reply);
     }
+    return reply;
+  }
+
+  private Rewrite readBack(JobShape shape, Prompt prompt, Ids ids, Fate fate, long reported)
+      throws InterruptedException {
+    Map<Integer, List<Row>> rows = new TreeMap<>();
+    String query = "SELECT id, answer, changes FROM " + prompt.tag();
+    client.insist(
+        query,
+        "",
+        sql -> {
+          for (var row : sql.rows(query)) {
+            rows.computeIfAbsent(Integer.valueOf(String.valueOf(row.get(2))), _ -> new ArrayList<>())
+                .add(Row.of(row));
+          }
+        },
+        Reply::succeeded);
+    // A lost reply may have led the client to insert it twice.
+    List<Row> unchanged = rows.computeIfAbsent(0, _ -> new ArrayList<>());
+    boolean kept = unchanged.removeIf(new Row(BYSTANDER, null)::equals);
+    rows.values().removeIf(List::isEmpty);
+    return new Rewrite(shape, prompt, ids, fate, reported, rows, kept);
   }
 
   /** Returns false if the job had already ended. */

@@ -2,6 +2,7 @@ package dev.lanternfish.bench.faults;
 
 import dev.lanternfish.fakemodel.FakeModelClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,7 +13,7 @@ final class Load implements AutoCloseable {
   /** A job has this many seconds of the quota to do. */
   private static final int JOB_SECONDS = 8;
 
-  private interface Step {
+  interface Step {
     void run(Client client) throws InterruptedException;
   }
 
@@ -20,7 +21,7 @@ final class Load implements AutoCloseable {
   private final CountDownLatch stop = new CountDownLatch(1);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  Load(Client parent, FakeModelClient gateway, int quota) {
+  Load(Client parent, FakeModelClient gateway, int quota, List<Step> extras) {
     this.parent = parent;
     Duration brief = Duration.ofMillis(300);
     long jobRows = Math.min(Schema.SOURCE.count(), (long) JOB_SECONDS * quota);
@@ -35,7 +36,10 @@ final class Load implements AutoCloseable {
     repeat(
         brief,
         client ->
-            new JobRunner(client, gateway).run(client.oneOf(JobRunner.Kind.values()), jobRows));
+            new JobRunner(client, gateway).run(client.oneOf(JobRunner.Kind.values()), client.oneOf(JobShape.values()), jobRows));
+    repeat(Duration.ofSeconds(1), client -> new JobWatcher(client).look());
+    repeat(Duration.ofSeconds(3), client -> new Revoker(client).revoke(client.oneOf(Revoker.Kind.values())));
+    extras.forEach(step -> repeat(Duration.ofSeconds(15), step));
     repeat(
         Duration.ofSeconds(17), client -> new Administrator(client, gateway, quota).lowerQuota());
     repeat(brief, client -> new Picker(client, quota).pick(client.oneOf(Picker.Kind.values())));
@@ -46,15 +50,30 @@ final class Load implements AutoCloseable {
   private void repeat(Duration pause, Step step) {
     Client client = parent.fork();
     threads.execute(
-        () -> {
-          try (client) {
-            while (!stop.await(pause.toMillis(), TimeUnit.MILLISECONDS)) {
-              step.run(client);
-            }
-          } catch (InterruptedException | RuntimeException e) {
-            client.recorder.surprise(Violation.Promise.PROGRESS, "a client gave up: %s", e);
-          }
-        });
+        task(
+            client,
+            _ -> {
+              while (!stop.await(pause.toMillis(), TimeUnit.MILLISECONDS)) {
+                step.run(client);
+              }
+            }));
+  }
+
+  /** Takes each step once, side by side. */
+  static void once(Client parent, List<Step> steps) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      steps.forEach(step -> threads.execute(task(parent.fork(), step)));
+    }
+  }
+
+  private static Runnable task(Client client, Step step) {
+    return () -> {
+      try (client) {
+        step.run(client);
+      } catch (InterruptedException | RuntimeException e) {
+        client.recorder.surprise(Violation.Promise.PROGRESS, "a client gave up: %s", e);
+      }
+    };
   }
 
   /** Lets each client finish what it has begun. */

@@ -16,17 +16,27 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.time.Duration;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+import dev.lanternfish.bench.faults.Network.Route;
 
 /** Inflicts each of some faults on a local cluster. The seed fixes order, victims and lengths. */
 public final class LocalFaults implements FaultCheck.Faults {
   private final LocalCluster cluster;
   private final FakeModelClient gateway;
+  private final Testbed testbed;
   private final List<Fault> faults;
   private final Random random;
 
   public LocalFaults(LocalCluster cluster, FakeModelClient gateway, List<Fault> faults, long seed) {
-    this.cluster = cluster;
-    this.gateway = gateway;
+    this(new Testbed(cluster, gateway, null, null), faults, seed);
+  }
+
+  LocalFaults(Testbed testbed, List<Fault> faults, long seed) {
+    this.testbed = testbed;
+    this.cluster = testbed.cluster();
+    this.gateway = testbed.gateway();
     this.faults = new ArrayList<>(faults);
     this.random = new Random(seed);
     Collections.shuffle(this.faults, random);
@@ -41,6 +51,8 @@ public final class LocalFaults implements FaultCheck.Faults {
       double began = recorder.now();
       recorder.note(fault + " " + victims.stream().map(LocalNode::name).toList());
       inflict(fault, victims);
+      // Or a node that died by itself would be started again unnoticed.
+      processes(others(victims));
       cluster.up();
       recorder.note("undone");
       if (!victims.isEmpty()) {
@@ -68,10 +80,10 @@ public final class LocalFaults implements FaultCheck.Faults {
         process.onExit().join();
       }
       case PAUSE_WORKER, PAUSE_COORDINATOR, PAUSE_KEEPER, PAUSE_ALL ->
-          pause(victims, random.nextInt(2500, 9000));
+          pause(processes(victims), random.nextInt(2500, 9000));
       case STUTTER_WORKER -> {
         for (int i = 0; i < 10; i++) {
-          pause(victims, random.nextInt(50, 1200));
+          pause(processes(victims), random.nextInt(50, 1200));
           Thread.sleep(random.nextInt(20, 400));
         }
       }
@@ -80,19 +92,85 @@ public final class LocalFaults implements FaultCheck.Faults {
         Thread.sleep(random.nextInt(3000, 15_000));
         gateway.configure(Map.of("share_500", Fault.USUAL_FAILURE_SHARE));
       }
+      case FLAKY_GATEWAY -> {
+        double share = random.nextDouble(0.3, 0.9);
+        gateway.configure(
+            Map.of("share_500", share - 0.1, "share_reset", 0.05, "share_malformed", 0.05));
+        Thread.sleep(random.nextInt(10_000, 20_000));
+        gateway.configure(
+            Map.of("share_500", Fault.USUAL_FAILURE_SHARE, "share_reset", 0, "share_malformed", 0));
+      }
+      case RESTART_STORE_NODE -> {
+        for (int i = 0; i < 3; i++) {
+          requireNonNull(testbed.store())
+              .restart(random.nextInt(StoreNodes.COUNT), Duration.ofMillis(random.nextInt(3000)));
+          Thread.sleep(random.nextInt(4000, 8000));
+        }
+      }
+      case PAUSE_STORE ->
+          pause(requireNonNull(testbed.store()).processes(), random.nextInt(5000, 20_000));
+      case CUT_WORKER, CUT_KEEPER, SPLIT_NODES -> cut(bothWays(victims));
+      case MUTE_COORDINATOR -> cut(between(victims, others(victims)));
+      case CUT_WORKER_FROM_GATEWAY -> cut(towards(victims, Network.GATEWAY));
+      case CUT_WORKER_FROM_STORE -> cut(towards(victims, Network.STORE));
+      case ISOLATE_KEEPER -> cut(concat(bothWays(victims), towards(victims, Network.STORE)));
+      case FLICKER_GATEWAY -> {
+        for (int i = 0; i < 4; i++) {
+          cut(towards(victims, Network.GATEWAY), random.nextInt(200, 1800));
+          Thread.sleep(random.nextInt(1000, 3000));
+        }
+      }
     }
+  }
+
+  private void cut(List<Route> routes) throws IOException, InterruptedException {
+    cut(routes, random.nextInt(6000, 16_000));
+  }
+
+  private void cut(List<Route> routes, int millis) throws IOException, InterruptedException {
+    Network network = requireNonNull(testbed.network());
+    network.cut(routes);
+    Thread.sleep(millis);
+    network.heal(routes);
+  }
+
+  private List<Route> bothWays(List<LocalNode> side) throws IOException {
+    return concat(between(side, others(side)), between(others(side), side));
+  }
+
+  private List<Route> between(List<LocalNode> from, List<LocalNode> to) {
+    return to.stream()
+        .flatMap(node -> towards(from, requireNonNull(testbed.network()).address(node)).stream())
+        .toList();
+  }
+
+  private static List<Route> towards(List<LocalNode> nodes, String address) {
+    return nodes.stream().map(node -> new Route(node, address)).toList();
+  }
+
+  private List<LocalNode> others(List<LocalNode> nodes) throws IOException {
+    return cluster.nodes().stream().filter(node -> !nodes.contains(node)).toList();
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   private List<LocalNode> victims(Fault fault) throws IOException, InterruptedException {
     LocalNode worker = any(Role.WORKER);
     LocalNode coordinator = any(Role.COORDINATOR);
     return switch (fault) {
-      case KILL_WORKER, WIPE_WORKER, DRAIN_WORKER, PAUSE_WORKER, STUTTER_WORKER -> List.of(worker);
-      case KILL_COORDINATOR, STOP_COORDINATOR, PAUSE_COORDINATOR -> List.of(coordinator);
-      case KILL_KEEPER, PAUSE_KEEPER -> List.of(keeper());
+      case KILL_WORKER, WIPE_WORKER, DRAIN_WORKER, PAUSE_WORKER, STUTTER_WORKER, CUT_WORKER, CUT_WORKER_FROM_GATEWAY, CUT_WORKER_FROM_STORE -> List.of(worker);
+      case KILL_COORDINATOR, STOP_COORDINATOR, PAUSE_COORDINATOR, MUTE_COORDINATOR -> List.of(coordinator);
+      case KILL_KEEPER, PAUSE_KEEPER, CUT_KEEPER, ISOLATE_KEEPER -> List.of(keeper());
       case KILL_KEEPER_AND_WORKER -> List.of(keeper(), worker);
       case PAUSE_ALL, KILL_ALL, WIPE_ALL -> cluster.nodes();
-      case GATEWAY_OUTAGE -> List.of();
+      case SPLIT_NODES ->
+          concat(
+              List.of(keeper()),
+              cluster.nodes(Role.WORKER).stream().filter(node -> node.index() % 2 == 0).toList());
+      case FLICKER_GATEWAY -> cluster.nodes(Role.WORKER);
+      case GATEWAY_OUTAGE, FLAKY_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
     };
   }
 
@@ -119,31 +197,36 @@ public final class LocalFaults implements FaultCheck.Faults {
   }
 
   private static void kill(List<LocalNode> nodes) throws IOException, InterruptedException {
-    signal("KILL", nodes);
+    signal("KILL", processes(nodes));
     for (LocalNode node : nodes) {
       node.kill();
     }
   }
 
-  private static void pause(List<LocalNode> nodes, int millis)
+  private static void pause(List<ProcessHandle> processes, int millis)
       throws IOException, InterruptedException {
-    signal("STOP", nodes);
+    signal("STOP", processes);
     try {
       Thread.sleep(millis);
     } finally {
-      signal("CONT", nodes);
+      signal("CONT", processes);
     }
   }
 
-  private static void signal(String signal, List<LocalNode> nodes)
+  private static List<ProcessHandle> processes(List<LocalNode> nodes) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      processes.add(
+          node.process()
+              .orElseThrow(() -> new IllegalStateException(node.name() + " died by itself")));
+    }
+    return processes;
+  }
+
+  private static void signal(String signal, List<ProcessHandle> processes)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
-    for (LocalNode node : nodes) {
-      ProcessHandle process =
-          node.process()
-              .orElseThrow(() -> new IllegalStateException(node.name() + " died by itself"));
-      command.add(Long.toString(process.pid()));
-    }
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
     checkState(new ProcessBuilder(command).start().waitFor() == 0, "cannot send SIG%s", signal);
   }
 }

@@ -17,6 +17,11 @@ import dev.lanternfish.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.Revoked;
+import dev.lanternfish.bench.faults.Event.Vanished;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -89,11 +94,33 @@ public final class Report {
                 counts.size(),
                 counts.stream().filter(count -> count.excuses() > 0).count(),
                 counts.stream().filter(count -> count.slack() == 0).count()));
+    JobRules jobs = new JobRules(history, limits);
+    text.append(
+        """
+        jobs %s; one bought at most %,d answers again
+        %,d users lost a right; their last request came %.1f s later
+        %,d clients vanished; their last request came %.1f s later
+        """
+            .formatted(
+                history.all(JobRan.class).stream()
+                    .collect(groupingBy(JobRan::shape, TreeMap::new, counting())),
+                history.all(JobRan.class).stream().mapToLong(jobs::repeats).max().orElse(0),
+                history.all(Revoked.class).size(),
+                latest(history.all(Revoked.class), Revoked::tag, Revoked::at),
+                history.all(Vanished.class).size(),
+                latest(history.all(Vanished.class), Vanished::tag, Vanished::at)));
     violations.stream().collect(groupingBy(Violation::promise)).values().stream()
         .flatMap(alike -> alike.stream().limit(SHOWN_FOR_EACH_PROMISE))
         .forEach(
             each -> text.append("VIOLATION %s: %s%n".formatted(each.promise(), each.evidence())));
     return text.append(violations.size()).append(" violations").toString();
+  }
+
+  private <T> double latest(List<T> events, Function<T, String> tag, ToDoubleFunction<T> at) {
+    return events.stream()
+        .mapToDouble(
+            each -> history.gateway().tag(tag.apply(each)).lastArrival - at.applyAsDouble(each))
+        .reduce(0, Math::max);
   }
 
   /** The start of a message without paths, ids and numbers, so that like errors fall together. */
@@ -103,6 +130,7 @@ public final class Report {
             .lines()
             .findFirst()
             .orElse("")
+            .replaceFirst(" The row's text begins.*", "")
             .replaceAll("\"[^\"]*/[^\"]*\"|\\w*_\\d\\w*|\\b\\d+\\b", "_");
     return line.substring(0, Math.min(line.length(), 160));
   }

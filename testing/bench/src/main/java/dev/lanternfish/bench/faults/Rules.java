@@ -26,6 +26,14 @@ import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Row;
 import dev.lanternfish.bench.faults.Event.Surprise;
 import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.bench.faults.Event.AfterRevoke;
+import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.JobSeen;
+import dev.lanternfish.bench.faults.Event.Revoked;
+import dev.lanternfish.bench.faults.Event.Rewrite;
+import dev.lanternfish.bench.faults.Event.Vanished;
+import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
+import java.util.Map;
 import dev.lanternfish.fakemodel.Stats;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +45,10 @@ import java.util.stream.LongStream;
 
 /** Compares a record with the promises. It looks at nothing else. */
 final class Rules {
+  static final double REVOKE_SECONDS = 5;
+
   private static final double CANCEL_SECONDS = 2;
+  private static final double VANISH_SECONDS = 30;
 
   private final History history;
   private final Limits limits;
@@ -53,6 +64,7 @@ final class Rules {
     rules.checkQuota();
     rules.checkCounter();
     CallCount.all(history, limits).forEach(rules::checkCalls);
+    new JobRules(history, limits).violations().forEach(rules.violations::add);
     List<Read> reads = history.all(Read.class);
     for (Event event : history.events()) {
       switch (event) {
@@ -68,10 +80,21 @@ final class Rules {
             rules.checkSilence(tag, how, history.gateway().tag(tag).lastArrival - at);
         case Halt(String tag, double at, double lastArrival) ->
             rules.checkSilence(tag, "CANCEL JOB", lastArrival - at);
+        case Vanished(String tag, double at) ->
+            rules.checkSilence(
+                tag,
+                "30 s without its client",
+                history.gateway().tag(tag).lastArrival - at - VANISH_SECONDS);
+        case Revoked revoked -> rules.checkStopped(revoked);
+        case AfterRevoke(String how, String sql, Reply reply) when reply.succeeded() ->
+            rules.report(REVOKED, "after %s, %s succeeded: %s", how, sql, reply);
+        case Rewrite rewrite -> rules.checkRewrite(rewrite);
+        case Failure failure when failure.reply().state().equals(Writer.ROW_FAILED) ->
+            rules.checkHasBadRow(failure);
         case Surprise(Violation violation) -> rules.violations.add(violation);
         case Failure(String sql, Reply reply) when reply.state().startsWith("XX") ->
             rules.report(PROGRESS, "an internal error from %s: %s", sql, reply);
-        case Failure _, Read _, Increment _, Outage _, Note _ -> {}
+        case Failure _, Read _, Increment _, Outage _, Note _, AfterRevoke _, JobRan _, JobSeen _ -> {}
       }
     }
     return rules.violations;
@@ -91,6 +114,49 @@ final class Rules {
   private void checkSilence(String tag, String how, double lateness) {
     if (lateness > CANCEL_SECONDS) {
       report(CANCEL, "%s: a request arrived %.2f s after it ended by %s", tag, lateness, how);
+    }
+  }
+
+  private void checkStopped(Revoked revoked) {
+    double lateness = history.gateway().tag(revoked.tag()).lastArrival - revoked.at();
+    if (lateness > REVOKE_SECONDS + CANCEL_SECONDS) {
+      report(REVOKED, "a request arrived %.2f s after %s", lateness, revoked);
+    }
+  }
+
+  /** Under the error policy, a good row that fails takes its statement with it. */
+  private void checkHasBadRow(Failure failure) {
+    if (history.all(Write.class).stream()
+        .map(Write::prompt)
+        .noneMatch(prompt -> prompt.poisoned() && prompt.tag().equals(failure.sql()))) {
+      report(ANSWERS, "a good row failed: %s", failure);
+    }
+  }
+
+  private void checkRewrite(Rewrite rewrite) {
+    Map<Integer, List<Row>> found = rewrite.rowsByChanges();
+    Ids ids = rewrite.ids();
+    boolean committed = rewrite.fate() == Fate.ACKNOWLEDGED;
+    int changes = committed ? 1 : 0;
+    List<Row> rows = found.getOrDefault(changes, List.of());
+    long[] due = ids.stream().filter(id -> committed || rewrite.shape().startsWith(id)).toArray();
+    if (!found.keySet().equals(Set.of(changes))
+        || !Arrays.equals(due, rows.stream().mapToLong(Row::id).sorted().toArray())
+        || rewrite.reported() != changes * ids.count()
+        || !rewrite.keptLateRow()) {
+      report(
+          WRITES,
+          "%s (%s, %s) reported %d rows and left %d of %d; changes %s, late row kept: %s",
+          rewrite.prompt().tag(),
+          rewrite.shape(),
+          rewrite.fate(),
+          rewrite.reported(),
+          rows.size(),
+          due.length,
+          found.keySet(),
+          rewrite.keptLateRow());
+    } else if (committed) {
+      checkRows(rewrite.prompt(), ids, rows, WRITES);
     }
   }
 
@@ -127,8 +193,7 @@ final class Rules {
   }
 
   private static LongStream qualifying(Query query) {
-    return LongStream.range(query.ids().first(), query.ids().first() + query.ids().count())
-        .filter(query::accepts);
+    return query.ids().stream().filter(query::accepts);
   }
 
   private void checkCalls(CallCount count) {

@@ -30,7 +30,12 @@ final class Schema {
         CREATE TABLE ledger_a (tag text, id bigint, answer text);
         CREATE TABLE ledger_b (tag text, id bigint, answer text);
         CREATE TABLE picks (tag text, id bigint, answer text);
-        CREATE TABLE counter AS SELECT 0 AS n
+        CREATE TABLE counter AS SELECT 0 AS n;
+        CREATE ROLE askers;
+        GRANT USAGE ON MODEL small TO askers;
+        CREATE ROLE analysts;
+        GRANT SELECT ON source TO analysts;
+        GRANT INSERT ON ledger_a TO analysts
         """
             .formatted(Sql.literal(gateway), limits.quota(), Sql.literal(limits.http())));
     // Every range of ids is spread over all files, so every write is the work of several nodes.

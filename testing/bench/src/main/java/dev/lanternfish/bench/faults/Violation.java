@@ -10,6 +10,8 @@ public record Violation(Promise promise, String evidence) {
     LIMIT,
     BUDGET,
     CLEARED_CACHE,
+    JOBS,
+    REVOKED,
     PROGRESS
   }
 

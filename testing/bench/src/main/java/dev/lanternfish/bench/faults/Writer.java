@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Writes answers to the ledger, and reads what it holds. */
 record Writer(Client client) {
-  private static final String ROW_FAILED = "38000";
+  static final String ROW_FAILED = "38000";
 
   enum Kind {
     INSERT,

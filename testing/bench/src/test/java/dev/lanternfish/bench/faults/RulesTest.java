@@ -32,6 +32,16 @@ import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.bench.faults.Violation.Promise;
 import dev.lanternfish.fakemodel.Stats;
 import dev.lanternfish.fakemodel.Traffic;
+import dev.lanternfish.bench.faults.Event.AfterRevoke;
+import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.JobSeen;
+import dev.lanternfish.bench.faults.Event.Revoked;
+import dev.lanternfish.bench.faults.Event.Rewrite;
+import dev.lanternfish.bench.faults.Event.Vanished;
+import static dev.lanternfish.bench.faults.Violation.Promise.JOBS;
+import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -407,6 +417,92 @@ class RulesTest {
   void anInternalError() {
     assertThat(broken(new Failure("t", new Reply(0, 1, 2, "08006", "")))).isEmpty();
     assertThat(broken(new Failure("t", new Reply(0, 1, 2, "XX000", "")))).containsExactly(PROGRESS);
+  }
+
+  @Test
+  void aGoodRowThatFailedItsStatement() {
+    Failure failure = new Failure("t", new Reply(0, 1, 2, "38000", ""));
+    Prompt poisoned = new Prompt("t", Prompt.Function.COMPLETE, true);
+    assertThat(broken(failure, new Write(poisoned, IDS, Fate.REFUSED, 1, 2))).isEmpty();
+    assertThat(broken(failure, write(Fate.REFUSED))).containsExactly(ANSWERS);
+  }
+
+  @Test
+  void aStatementThatOutlivedItsVanishedClient() {
+    traffic("t", 1).lastArrival = 42;
+    assertThat(broken(new Vanished("t", 10))).isEmpty();
+    assertThat(broken(new Vanished("t", 9.99))).containsExactly(CANCEL);
+  }
+
+  @Test
+  void aRequestAfterARevocation() {
+    traffic("t", 1).lastArrival = 17;
+    assertThat(broken(new Revoked("t", "REVOKE", 10))).isEmpty();
+    assertThat(broken(new Revoked("t", "REVOKE", 9.99))).containsExactly(REVOKED);
+  }
+
+  @Test
+  void aStatementThatUsedARevokedRight() {
+    assertThat(broken(new AfterRevoke("REVOKE", "COMMIT", new Reply(0, 1, 2, "42501", ""))))
+        .isEmpty();
+    assertThat(broken(new AfterRevoke("REVOKE", "COMMIT", success(1)))).containsExactly(REVOKED);
+  }
+
+  @Test
+  void aJobThatLostTooMuchToAFault() {
+    JobRan job = new JobRan("t", JobShape.JOIN, FAULTY, FAULTY + 20);
+    long allowed = 2L * JobRules.LOST_SECONDS * LIMITS.quota();
+    answered("t", 10_000, allowed);
+    assertThat(broken(job, OUTAGE)).isEmpty();
+    assertThat(broken(job)).containsExactly(JOBS);
+    answered("t", 10_000, allowed, 1);
+    assertThat(broken(job, OUTAGE)).containsExactly(JOBS);
+  }
+
+  @Test
+  void aJobThatStoodStillWithoutAReason() {
+    assertThat(brokenByLooks(30, 1, at -> new JobSeen("t", at, 0.5, null))).isEmpty();
+    assertThat(brokenByLooks(31, 1, at -> new JobSeen("t", at, 0.5, null))).containsExactly(JOBS);
+    assertThat(brokenByLooks(90, 1, at -> new JobSeen("t", at, at / 100.0, null))).isEmpty();
+    assertThat(brokenByLooks(90, 1, at -> new JobSeen("t", at, 0.5, "the store"))).isEmpty();
+    assertThat(brokenByLooks(90, 6, at -> new JobSeen("t", at, 0.5, null))).isEmpty();
+  }
+
+  @Test
+  void aJobsChangeThatIsNotWholeAndSingle() {
+    assertThat(broken(merged(3, Map.of(1, rows(1, 2, 3)), true))).isEmpty();
+    List<Row> swapped = List.of(new Row(1, PROMPT.answer(2)), new Row(2, null), new Row(3, null));
+    assertThat(broken(merged(3, Map.of(1, swapped), true))).containsExactly(ANSWERS);
+    assertThat(
+            List.of(
+                merged(2, Map.of(1, rows(1, 2, 3)), true),
+                merged(3, Map.of(1, rows(1, 2, 3)), false),
+                merged(3, Map.of(1, rows(1, 2)), true),
+                merged(3, Map.of(1, rows(1, 2, 3, 3)), true),
+                merged(3, Map.of(1, rows(1, 3), 2, rows(2)), true),
+                merged(3, Map.of(1, rows(1, 2, 3), 0, rows(2)), true)))
+        .allSatisfy(rewrite -> assertThat(broken(rewrite)).containsExactly(WRITES));
+  }
+
+  @Test
+  void aCancelledJobsChange() {
+    Map<Integer, List<Row>> untouched = Map.of(0, List.of(new Row(2, null)));
+    assertThat(broken(new Rewrite(JobShape.MERGE, PROMPT, IDS, Fate.REFUSED, 0, untouched, true)))
+        .isEmpty();
+    Map<Integer, List<Row>> changed = Map.of(1, rows(1, 2, 3));
+    assertThat(broken(new Rewrite(JobShape.MERGE, PROMPT, IDS, Fate.REFUSED, 0, changed, true)))
+        .containsExactly(WRITES);
+  }
+
+  private static Rewrite merged(long reported, Map<Integer, List<Row>> rows, boolean keptLateRow) {
+    return new Rewrite(JobShape.MERGE, PROMPT, IDS, Fate.ACKNOWLEDGED, reported, rows, keptLateRow);
+  }
+
+  private List<Promise> brokenByLooks(int until, int every, IntFunction<JobSeen> look) {
+    return broken(
+        IntStream.iterate(0, at -> at <= until, at -> at + every)
+            .mapToObj(look)
+            .toArray(Event[]::new));
   }
 
   private List<Promise> broken(Event... events) {
