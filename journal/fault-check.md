@@ -26,6 +26,107 @@ code judges a local cluster, which it breaks itself, and one on other machines.
   answered twice. Retries only add to that count, so the rule cannot fire by chance.
 - **Errors are allowed during faults, and not afterwards.** A cluster that failed everything would otherwise pass.
 
+## The rules
+
+Sixteen clients work through all coordinators: jobs that want the whole quota, LIMIT queries, inserts under a LIMIT, plain
+inserts and transactions, reads, statements that are cancelled or outrun their budgets, queries around a `CLEAR MODEL CACHE`,
+an administrator who lowers the quota, users who lose a right, a watcher of `system.jobs`, and one that vanishes. Some rows always
+fail, and 0.5% of requests get a 500. Afterwards every kind of statement must end as planned once more.
+
+| promise | the record must show |
+|---|---|
+| Answers | Every row returned or stored has the answer to its own text, or NULL exactly where the gateway refuses that text. No statement without such a text fails on a row. |
+| Quota | The busiest sliding second is within the quota. The gateway enforces each lowered quota and refuses nothing. |
+| Cancel | No request arrives over 2 s after its statement's end: success, error, CancelRequest, `CANCEL QUERY`, `CANCEL JOB`, timeout, closed portal or closed connection. A vanished client's statement ends 30 s after the last packet could reach it. At the end no worker holds a byte. |
+| Writes | Each read sees each write whole or not at all, and misses none that was acknowledged or seen before. No refused write is seen. No update is lost. A job submitted twice has its rows once, and none newer than its snapshot. An `UPDATE` or `MERGE` job changes each of its rows once or none at all, reports that count, and keeps a row that another writer added. |
+| LIMIT | The row count, and [the calls](#how-a-limits-calls-are-counted) that the gateway answered for that statement. |
+| Budget | No more requests arrive than `max_model_calls`. After a lost node the statement may fail with fewer. |
+| Cleared cache | Rows that were asked about before and after `CLEAR MODEL CACHE` were answered twice. |
+| Jobs | No job fails. It buys again at most 2 s of the quota for each fault of a node in its life, and 2 s more. It never shows the same `progress` for 30 s with no `waiting_for`. |
+| Revoked | After `REVOKE`, `NOLOGIN` or `DROP USER`, no request of the user's job or statement arrives over 7 s later: 5 s to stop, and 2 s as after any end. Their next statement fails, and so does the `COMMIT` of their open `REPEATABLE READ` transaction. |
+| Progress | No error is internal. Within 60 s all nodes are back, and within 60 s more a job gets 75% of the quota. |
+
+`RulesTest` plants a breach of each rule in a record. Other tests cover what the record cannot show: `MemoryTest` a stalled gateway,
+`CancelTest` the abort of open requests, `CrowdTest` and `LargeArgumentsTest` one statement's harm to others, `DamageTest` damaged
+files, and [the simulation](control-plane-simulation.md) rare orders of events.
+
+### How a LIMIT's calls are counted
+
+The gateway counts a request as answered even if the reply dies with its node, so the check must tell retries from spare calls.
+A fault here is one of a node, and counts from its start until 5 s after it is undone.
+
+| statement | may have answered |
+|---|---|
+| An unhedged select list that overlapped no fault | n |
+| The same, if it still sent requests 3.5 s after it began | n distinct inputs, and W x B repeats, since a slow machine may have stalled a node |
+| Any other | n + W x B, beyond the rows that a predicate rejects |
+| For each fault that overlaps both the statement and the time from its first request to 0.1 s after its last | One more repeat of each input, and no new input |
+
+Once the cluster has recovered, no repeat is excused and abandoned requests count too. Calls are not counted for statements
+that share them, have failing rows, or ask inside `EXISTS`. The report says how many statements had an excuse: about 88% in a
+full run, whose faults are only 2 to 8 s apart.
+
+The count can err both ways:
+
+- One needless repeat of each input passes during a fault, and for 5 s after it.
+- A node that stalls for 4 s by itself is a fault that the check does not know of. Its retries count as a breach if they take a
+  statement past n + W x B, as one embedding request can. So does any retry in an unhedged select list that sent nothing after
+  its first 3.5 s.
+
+## Cuts on one machine
+
+Signals give kills and pauses, but three of the first five defects needed a network. A client that vanishes needs one too.
+
+| option | verdict |
+|---|---|
+| A relay that goes silent | Its kernel still acknowledges every packet, so the coordinator sees a live client that has stopped reading, which it must not drop |
+| Dropping by port in one namespace | A cut node's new connections have new ports, and get through |
+| `tc netem`, or a packet filter | Needs kernel modules that the test machine lacks |
+| A namespace for each node, and a wrong hardware address in its neighbour table | Chosen. Packets leave and are lost, in one direction at a time, and neither end is told. It needs only `unshare` and `ip` |
+
+The check starts itself again in a namespace of its own, and refuses to configure one that already has an address.
+`PromisesTest` leaves out the network and MinIO, since many containers may not make namespaces.
+
+## Runs
+
+### Before the rebuild
+
+At commit ce961d0, each run of the check had 4 workers, 3 coordinators and a quota of 2,000
+requests/s. None broke a promise.
+
+| run | requests | busiest second | LIMIT queries | inserts under a LIMIT | writes acknowledged, refused, unknown | reads |
+|---|---|---|---|---|---|---|
+| One machine, `--seed 9501` | 210,483 | 1,992 | 245 | 57 | 160, 244, 3 | 540 |
+| One machine, `--seed 9502 --http 2` | 184,147 | 1,992 | 197 | 53 | 131, 211, 1 | 462 |
+| One machine, `--seed 9503` | 193,608 | 1,992 | 214 | 52 | 145, 202, 0 | 517 |
+| 13 machines, `--seed 9504 --seconds 420` | 590,560 | 1,992 | 611 | 129 | 339, 530, 1 | 279 |
+
+Most refused writes were meant to fail or be cancelled. The latest request arrived 1.4 s after its statement's end. Apart from
+these runs, all nodes were frozen 40 times in the middle of a statement's calls, and once a worker made one write on waking.
+
+**One machine** (14 cores shared by up to three runs, a directory store). A worker is killed, wiped, drained, paused, or paused ten times
+in a row. A coordinator is killed, stopped or paused. The keeper is paused, or killed alone or with a worker. All nodes
+at once are paused, killed, or killed and wiped. The gateway fails every request for up to 15 s.
+
+**13 virtual machines** of 2 cores: the nodes, a four-node MinIO with `MINIO_FS_OSYNC=on`, the gateway and the clients.
+Each fault struck once. The last column is from runs on the same layout at 683f7d3 and e9ee82a, which broke no promise either.
+
+| kind | at ce961d0 | only earlier |
+|---|---|---|
+| Power loss, dropping unsynced writes | One worker; all nodes and all of MinIO at once | |
+| Kills and pauses | The keeper killed; the keeper and a worker each paused for 7 s | |
+| Cuts of 8 to 18 s | The keeper, or a worker, from the other nodes; the keeper, or another coordinator, from the nodes and the store | A worker from the gateway or the store; the nodes in two; MinIO two against two |
+| One-way cuts | A coordinator to the other nodes, for 10 s; the gateway to a worker, for 8 s; the workers to the gateway, for 1.6 s | MinIO to the coordinators |
+| A bad network | 100 to 300 ms of delay and 3% loss on all workers, for 20 s | |
+| Clock steps | | All coordinators 10 minutes ahead and back; a worker an hour behind and back |
+| A full disk | | On a worker; on all of MinIO, where writes failed with 53100 |
+| Destroyed, and replaced with an empty disk | A worker | A MinIO node; a coordinator |
+
+Calls resumed 18 s after the power loss on all machines. A power loss closes no connection, so clients that were waiting
+for a reply waited out their own socket timeout of 45 s.
+
+Not tried in these runs: Amazon S3, per-minute and token limits, and a client that is cut off from its coordinator.
+
 ## What it found
 
 | where | what happened | cause | fixed in |
