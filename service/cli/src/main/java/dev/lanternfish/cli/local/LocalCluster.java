@@ -167,7 +167,9 @@ public final class LocalCluster {
   }
 
   public String jdbcUrl(int coordinator) throws IOException {
-    return "jdbc:postgresql://" + host(coordinator) + ":"
+    return "jdbc:postgresql://"
+        + host(coordinator)
+        + ":"
         + (saved().shape.port() + coordinator)
         + "/"
         + QualifiedName.DATABASE;

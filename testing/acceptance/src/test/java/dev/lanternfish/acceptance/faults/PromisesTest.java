@@ -24,7 +24,12 @@ class PromisesTest {
     // A quota large enough for both workers to have a share.
     Limits limits = new Limits(2, 520, "1.1");
     List<Fault> faults =
-        List.of(Fault.KILL_WORKER, Fault.PAUSE_WORKER, Fault.PAUSE_KEEPER, Fault.WIPE_ALL);
+        List.of(
+            Fault.KILL_WORKER,
+            Fault.PAUSE_WORKER,
+            Fault.PAUSE_KEEPER,
+            Fault.WIPE_ALL,
+            Fault.FLAKY_GATEWAY);
     try (TestCluster cluster = TestCluster.start(limits.workers(), 2)) {
       Report report =
           FaultCheck.run(

@@ -91,9 +91,7 @@ record CallCount(Query query, History history, Limits limits) {
     if (isCalm()) {
       return 0;
     }
-    return history.all(Outage.class).stream()
-        .filter(outage -> outage.overlaps(from, to))
-        .count();
+    return history.all(Outage.class).stream().filter(outage -> outage.overlaps(from, to)).count();
   }
 
   private boolean isCalm() {

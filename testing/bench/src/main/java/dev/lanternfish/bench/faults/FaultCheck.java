@@ -53,7 +53,12 @@ public final class FaultCheck {
 
   /** With further clients, which need more than a connection. */
   static Report run(
-      Logins logins, FakeModelClient gateway, Limits limits, long seed, Faults faults, List<Load.Step> extras)
+      Logins logins,
+      FakeModelClient gateway,
+      Limits limits,
+      long seed,
+      Faults faults,
+      List<Load.Step> extras)
       throws IOException, InterruptedException {
     gateway.configure(
         Map.of(
@@ -76,7 +81,8 @@ public final class FaultCheck {
     return new Report(history, limits);
   }
 
-  private History record(Faults faults, List<Load.Step> extras) throws IOException, InterruptedException {
+  private History record(Faults faults, List<Load.Step> extras)
+      throws IOException, InterruptedException {
     try (client) {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
       recorder.note("the load begins");
@@ -152,7 +158,9 @@ public final class FaultCheck {
     }
     for (JobShape shape : JobShape.values()) {
       steps.add(
-          each -> new JobRunner(each, gateway).run(JobRunner.Kind.UNDISTURBED, shape, limits.quota() / 2));
+          each ->
+              new JobRunner(each, gateway)
+                  .run(JobRunner.Kind.UNDISTURBED, shape, limits.quota() / 2));
     }
     Load.once(client, steps);
   }

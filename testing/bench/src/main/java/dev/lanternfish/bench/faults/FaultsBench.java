@@ -2,15 +2,14 @@ package dev.lanternfish.bench.faults;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.FakeModelProcess;
+import dev.lanternfish.cli.local.Hosts;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
-import dev.lanternfish.fakemodel.FakeModelClient;
-import dev.lanternfish.cli.local.ClusterShape;
-import dev.lanternfish.cli.local.Hosts;
 import dev.lanternfish.cluster.Member.Role;
-import java.util.stream.Stream;
+import dev.lanternfish.fakemodel.FakeModelClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,7 +47,11 @@ public final class FaultsBench implements Callable<Integer> {
   @Option(names = "--http", description = "1.1 or 2. Arrival times are exact only on 1.1.")
   String http = "1.1";
 
-  @Option(names = "--faults", split = ",", description = "Each is inflicted once, in random order. By default all that are possible: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--faults",
+      split = ",",
+      description =
+          "Each is inflicted once, in random order. By default all that are possible: ${COMPLETION-CANDIDATES}.")
   List<Fault> faults = new ArrayList<>();
 
   @Option(names = "--round-trip", description = "How far away the gateway is. Use with --http 2.")
@@ -130,7 +134,8 @@ public final class FaultsBench implements Callable<Integer> {
     try (Network lan = network ? new Network() : null;
         FakeModelProcess model =
             FakeModelProcess.start(
-                "--listen=" + (network ? Network.GATEWAY : LOOPBACK), "--round-trip=" + roundTrip)) {
+                "--listen=" + (network ? Network.GATEWAY : LOOPBACK),
+                "--round-trip=" + roundTrip)) {
       return checkLocal(model.client(), lan);
     }
   }
@@ -143,7 +148,9 @@ public final class FaultsBench implements Callable<Integer> {
             minio == null
                 ? null
                 : new StoreNodes(
-                    minio, scratch.dir().resolve("minio"), lan == null ? LOOPBACK : Network.STORE)) {
+                    minio,
+                    scratch.dir().resolve("minio"),
+                    lan == null ? LOOPBACK : Network.STORE)) {
       ClusterShape shape = ClusterShape.onFreePorts(scratch.dir(), workers, coordinators);
       LocalCluster cluster = scratch.cluster();
       cluster.up(store == null ? shape : shape.withStore(store.start()));

@@ -4,12 +4,12 @@ import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
-import dev.lanternfish.bench.faults.Event.Reply;
-import dev.lanternfish.bench.faults.Event.Write;
-import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Rewrite;
 import dev.lanternfish.bench.faults.Event.Row;
+import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.fakemodel.FakeModelClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +87,8 @@ record JobRunner(Client client, FakeModelClient gateway) {
             each -> each.succeeded() || (each.fate() == Fate.REFUSED && hasStopped(name)));
     client.recorder.add(new End(name, "SQLSTATE " + reply.state(), reply.ended()));
     if (!reply.succeeded()) {
-      client.recorder.surprise(Violation.Promise.JOBS, "%s did not go on by itself: %s", name, reply);
+      client.recorder.surprise(
+          Violation.Promise.JOBS, "%s did not go on by itself: %s", name, reply);
     }
     return reply;
   }
@@ -101,7 +102,8 @@ record JobRunner(Client client, FakeModelClient gateway) {
         "",
         sql -> {
           for (var row : sql.rows(query)) {
-            rows.computeIfAbsent(Integer.valueOf(String.valueOf(row.get(2))), _ -> new ArrayList<>())
+            rows.computeIfAbsent(
+                    Integer.valueOf(String.valueOf(row.get(2))), _ -> new ArrayList<>())
                 .add(Row.of(row));
           }
         },

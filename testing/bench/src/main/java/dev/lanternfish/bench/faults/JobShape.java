@@ -32,7 +32,7 @@ enum JobShape {
       case JOIN ->
           """
           INSERT INTO ledger_b SELECT '%s', id, %s FROM source JOIN source AS twin USING (id)
-          JOIN (SELECT max(id) AS id FROM source GROUP BY id * 3) AS grouped USING (id) WHERE %s
+          JOIN (SELECT max(id) AS id FROM source GROUP BY -id) AS grouped USING (id) WHERE %s
           """
               .formatted(prompt.tag(), prompt.call(), condition);
       case UPDATE ->

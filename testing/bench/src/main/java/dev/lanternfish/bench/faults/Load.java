@@ -36,9 +36,15 @@ final class Load implements AutoCloseable {
     repeat(
         brief,
         client ->
-            new JobRunner(client, gateway).run(client.oneOf(JobRunner.Kind.values()), client.oneOf(JobShape.values()), jobRows));
+            new JobRunner(client, gateway)
+                .run(
+                    client.oneOf(JobRunner.Kind.values()),
+                    client.oneOf(JobShape.values()),
+                    jobRows));
     repeat(Duration.ofSeconds(1), client -> new JobWatcher(client).look());
-    repeat(Duration.ofSeconds(3), client -> new Revoker(client).revoke(client.oneOf(Revoker.Kind.values())));
+    repeat(
+        Duration.ofSeconds(3),
+        client -> new Revoker(client).revoke(client.oneOf(Revoker.Kind.values())));
     extras.forEach(step -> repeat(Duration.ofSeconds(15), step));
     repeat(
         Duration.ofSeconds(17), client -> new Administrator(client, gateway, quota).lowerQuota());

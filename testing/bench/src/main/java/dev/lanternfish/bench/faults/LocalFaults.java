@@ -1,9 +1,11 @@
 package dev.lanternfish.bench.faults;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lanternfish.bench.faults.Network.Route;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
@@ -11,15 +13,13 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.time.Duration;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-import dev.lanternfish.bench.faults.Network.Route;
 
 /** Inflicts each of some faults on a local cluster. The seed fixes order, victims and lengths. */
 public final class LocalFaults implements FaultCheck.Faults {
@@ -160,8 +160,17 @@ public final class LocalFaults implements FaultCheck.Faults {
     LocalNode worker = any(Role.WORKER);
     LocalNode coordinator = any(Role.COORDINATOR);
     return switch (fault) {
-      case KILL_WORKER, WIPE_WORKER, DRAIN_WORKER, PAUSE_WORKER, STUTTER_WORKER, CUT_WORKER, CUT_WORKER_FROM_GATEWAY, CUT_WORKER_FROM_STORE -> List.of(worker);
-      case KILL_COORDINATOR, STOP_COORDINATOR, PAUSE_COORDINATOR, MUTE_COORDINATOR -> List.of(coordinator);
+      case KILL_WORKER,
+          WIPE_WORKER,
+          DRAIN_WORKER,
+          PAUSE_WORKER,
+          STUTTER_WORKER,
+          CUT_WORKER,
+          CUT_WORKER_FROM_GATEWAY,
+          CUT_WORKER_FROM_STORE ->
+          List.of(worker);
+      case KILL_COORDINATOR, STOP_COORDINATOR, PAUSE_COORDINATOR, MUTE_COORDINATOR ->
+          List.of(coordinator);
       case KILL_KEEPER, PAUSE_KEEPER, CUT_KEEPER, ISOLATE_KEEPER -> List.of(keeper());
       case KILL_KEEPER_AND_WORKER -> List.of(keeper(), worker);
       case PAUSE_ALL, KILL_ALL, WIPE_ALL -> cluster.nodes();

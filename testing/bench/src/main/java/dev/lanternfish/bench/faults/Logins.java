@@ -15,7 +15,10 @@ public record Logins(List<String> urls, String user, String password) {
     for (int i = 0; i < cluster.shape().orElseThrow().coordinators(); i++) {
       urls.add(cluster.jdbcUrl(i));
     }
-    return new Logins(urls, ADMINISTRATOR, Objects.requireNonNull(cluster.clientEnvironment(0).get("PGPASSWORD")));
+    return new Logins(
+        urls,
+        ADMINISTRATOR,
+        Objects.requireNonNull(cluster.clientEnvironment(0).get("PGPASSWORD")));
   }
 
   /** For connections from this local address. */

@@ -9,21 +9,21 @@ import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Halt;
+import dev.lanternfish.bench.faults.Event.JobRan;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Revoked;
+import dev.lanternfish.bench.faults.Event.Vanished;
 import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.lanternfish.bench.faults.Event.JobRan;
-import dev.lanternfish.bench.faults.Event.Revoked;
-import dev.lanternfish.bench.faults.Event.Vanished;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
 /** The verdict on a run, and how much it rests on. */
 public final class Report {

@@ -70,14 +70,15 @@ record Revoker(Client admin) {
       if (kind.endsSessions) {
         Thread.sleep((long) (1000 * Rules.REVOKE_SECONDS));
       }
-      String next =
-          kind.endsSessions ? "SELECT 1" : Schema.select(pending, pendingIds.condition());
+      String next = kind.endsSessions ? "SELECT 1" : Schema.select(pending, pendingIds.condition());
       recorder.add(new AfterRevoke(kind.name(), next, idle.runOn(idleAt, next, s -> s.run(next))));
       if (opened.succeeded()) {
         Reply commit = writer.runOn(opened.coordinator(), "COMMIT", sql -> sql.run("COMMIT"));
         recorder.add(new AfterRevoke(kind.name(), "COMMIT", commit));
       }
-      Thread.sleep(Duration.ofMillis((long) (1000 * Math.max(0, at + Rules.REVOKE_SECONDS - recorder.now()))).plus(WATCH));
+      Thread.sleep(
+          Duration.ofMillis((long) (1000 * Math.max(0, at + Rules.REVOKE_SECONDS - recorder.now())))
+              .plus(WATCH));
 
       // Only now is anything that still runs stopped by other means.
       if (!statement.isDone()) {

@@ -7,8 +7,10 @@ import static dev.lanternfish.bench.faults.Violation.Promise.CLEARED_CACHE;
 import static dev.lanternfish.bench.faults.Violation.Promise.LIMIT;
 import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
 import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
+import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
 
+import dev.lanternfish.bench.faults.Event.AfterRevoke;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
 import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
@@ -17,28 +19,26 @@ import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Halt;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Increment;
+import dev.lanternfish.bench.faults.Event.JobRan;
+import dev.lanternfish.bench.faults.Event.JobSeen;
 import dev.lanternfish.bench.faults.Event.Note;
 import dev.lanternfish.bench.faults.Event.Outage;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Reply;
-import dev.lanternfish.bench.faults.Event.Row;
-import dev.lanternfish.bench.faults.Event.Surprise;
-import dev.lanternfish.bench.faults.Event.Write;
-import dev.lanternfish.bench.faults.Event.AfterRevoke;
-import dev.lanternfish.bench.faults.Event.JobRan;
-import dev.lanternfish.bench.faults.Event.JobSeen;
 import dev.lanternfish.bench.faults.Event.Revoked;
 import dev.lanternfish.bench.faults.Event.Rewrite;
+import dev.lanternfish.bench.faults.Event.Row;
+import dev.lanternfish.bench.faults.Event.Surprise;
 import dev.lanternfish.bench.faults.Event.Vanished;
-import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
-import java.util.Map;
+import dev.lanternfish.bench.faults.Event.Write;
 import dev.lanternfish.fakemodel.Stats;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -94,7 +94,14 @@ final class Rules {
         case Surprise(Violation violation) -> rules.violations.add(violation);
         case Failure(String sql, Reply reply) when reply.state().startsWith("XX") ->
             rules.report(PROGRESS, "an internal error from %s: %s", sql, reply);
-        case Failure _, Read _, Increment _, Outage _, Note _, AfterRevoke _, JobRan _, JobSeen _ -> {}
+        case Failure _,
+            Read _,
+            Increment _,
+            Outage _,
+            Note _,
+            AfterRevoke _,
+            JobRan _,
+            JobSeen _ -> {}
       }
     }
     return rules.violations;

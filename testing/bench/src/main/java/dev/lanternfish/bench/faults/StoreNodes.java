@@ -1,6 +1,7 @@
 package dev.lanternfish.bench.faults;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.server.NodeConfig;
 import java.io.IOException;
@@ -39,10 +40,14 @@ final class StoreNodes implements AutoCloseable {
   /** What the cluster's nodes need to use it. */
   static final Map<String, String> ENVIRONMENT =
       Map.of(
-          "AWS_ACCESS_KEY_ID", KEY,
-          "AWS_SECRET_ACCESS_KEY", SECRET,
-          "AWS_REGION", REGION.id(),
-          "AWS_EC2_METADATA_DISABLED", "true");
+          "AWS_ACCESS_KEY_ID",
+          KEY,
+          "AWS_SECRET_ACCESS_KEY",
+          SECRET,
+          "AWS_REGION",
+          REGION.id(),
+          "AWS_EC2_METADATA_DISABLED",
+          "true");
 
   private final Path program;
   private final Path dir;
@@ -74,7 +79,7 @@ final class StoreNodes implements AutoCloseable {
 
   /** Returns as soon as the new process exists, since its first seconds are part of the fault. */
   void restart(int node, Duration down) throws IOException, InterruptedException {
-    running.remove(node).destroyForcibly().onExit().join();
+    requireNonNull(running.remove(node)).destroyForcibly().onExit().join();
     Thread.sleep(down);
     launch(node);
   }
