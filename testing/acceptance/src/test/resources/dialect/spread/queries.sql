@@ -36,6 +36,12 @@ SELECT id, count(*) OVER () FROM (SELECT id FROM sales ORDER BY id DESC) s LIMIT
 SELECT ARRAY(SELECT 9 UNION ALL SELECT max(id) FROM sales UNION ALL SELECT unnest(ARRAY[5, 1, 3]))
 SELECT ARRAY(SELECT (SELECT max(dst) FROM edges WHERE src = x) FROM unnest(ARRAY[50, 3, 20, 1]) x)
 -- Guards.
+SELECT CASE WHEN id > 5 THEN (SELECT sum(100 / low) FROM tiers) ELSE 0 END FROM attr
+SELECT CASE WHEN id > 1 THEN (SELECT sum(90000 / low) FROM tiers WHERE low > 0) ELSE 0 END FROM attr
+SELECT CASE WHEN NOT EXISTS (SELECT FROM attr WHERE kind <> 'num') THEN (SELECT count(*) FROM attr WHERE v::int > 0) END
+SELECT CASE WHEN id > 1 THEN (SELECT sum(100 / low) FROM tiers WHERE low = (id - 1) * 40000) END FROM attr
+SELECT CASE WHEN id > 1 THEN (SELECT sum(100 / low) FROM tiers) END FROM attr
+SELECT coalesce(id, (SELECT max(v::int) FROM attr)), id > 0 OR 1 IN (SELECT min(v::int) FROM attr) FROM attr
 SELECT CASE WHEN jsonb_typeof(j) = 'array' THEN (SELECT count(*) FROM jsonb_array_elements(j)) ELSE 0 END FROM attr
 SELECT CASE WHEN kind = 'num' THEN v::int IN (SELECT low FROM tiers) END FROM attr
 SELECT CASE WHEN id > 1 THEN (SELECT sum(low / (id - 1)) FROM tiers) END FROM attr

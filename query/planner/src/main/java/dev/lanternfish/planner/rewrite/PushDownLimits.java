@@ -10,7 +10,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.Optional;
@@ -89,35 +88,13 @@ public final class PushDownLimits {
               && Rels.isLateral(join)
               && Rels.asksAboutPartners(join)
               && isPlain(join.left()) ->
-          Rels.hasExactlyOneRow(join.right())
-              ? Optional.of(join)
-              : candidates(join.right())
-                  .map(found -> new Term.Subquery(Term.Subquery.Kind.ANY, found, Logic.TRUE))
-                  .map(any -> Rels.rejoin(join, new Rel.Filter(join.left(), any), join.right()));
+          Optional.of(join).filter(_ -> Rels.hasExactlyOneRow(join.right()));
       default -> Optional.empty();
     };
   }
 
   private static boolean isPlain(Rel rel) {
     return !Rels.anyTerm(rel, term -> Terms.isVolatile(term) || Terms.hasSubquery(term));
-  }
-
-  /** The filtered rows of which a subquery takes the first few, so that it is empty if they are. */
-  private static Optional<Rel> candidates(Rel subquery) {
-    return belowValuesAndOrder(subquery) instanceof Rel.Limit limit
-            && limit.offset() == 0
-            && belowValuesAndOrder(limit.input()) instanceof Rel.Filter filter
-            && isPlain(filter)
-            && Sharing.canCopy(filter)
-        ? Optional.of(filter)
-        : Optional.empty();
-  }
-
-  private static Rel belowValuesAndOrder(Rel rel) {
-    return switch (rel) {
-      case Rel.Compute _, Rel.Sort _ -> belowValuesAndOrder(((Rel.Unary) rel).input());
-      default -> rel;
-    };
   }
 
   private static boolean orders(List<Ordering> order, Rel rel) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.subquery;
 
+import java.util.function.UnaryOperator;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -189,13 +191,14 @@ public final class SubqueriesToJoins {
         subquery.kind() == Term.Subquery.Kind.SCALAR && !Rels.hasAtMostOneRow(subquery.query());
     Rel whole = new Rel.Filter(subquery.query(), subquery.value());
     boolean failsOnValues =
-        Rels.anyTerm(whole, Terms::needsItsGuard) && Rels.mayFailFor(whole, Rels.free(whole));
+        Rels.anyTerm(subquery.query(), Terms::needsItsGuard)
+            || (Terms.needsItsGuard(subquery.value()) && Rels.mayFailFor(whole, Rels.free(whole)));
     List<Term> guard =
         canFail || failsOnValues || Terms.hasCalls(subquery)
             ? fullGuard.stream().filter(condition -> !Terms.isVolatile(condition)).toList()
             : List.of();
     Map<Variable, Variable> shielded = shield(subquery, fullGuard);
-    Query query = own(subquery, shielded);
+    Query query = onlyIfNeeded(own(subquery, shielded), guard);
     Term value =
         switch (subquery.kind()) {
           case SCALAR -> scalar(query, guard);
@@ -210,6 +213,26 @@ public final class SubqueriesToJoins {
       replaced.put(subquery, value);
     }
     return value;
+  }
+
+  /** An uncorrelated subquery runs in any case, so its terms that can fail wait for a row to need them. */
+  private Query onlyIfNeeded(Query query, List<Term> guard) {
+    if (guard.isEmpty() || guard.stream().anyMatch(Terms::hasCalls) || !Rels.free(query.rel()).isEmpty() || Rels.hasCalls(query.rel())) {
+      return query;
+    }
+    Assignment needed = Assignment.of("needed", Logic.and(guard));
+    UnaryOperator<Term> guarded = term -> Terms.needsItsGuard(term) ? Logic.when(needed.variable(), term) : term;
+    input = new Rel.Compute(input, List.of(needed));
+    return new Query(
+        Rels.rewrite(
+            query.rel(),
+            node ->
+                switch (node) {
+                  case Rel.Filter filter -> Rels.filter(filter.input(), Logic.conjuncts(filter.condition()).stream().map(guarded).toList());
+                  case Rel.Unary _ -> Rels.mapTerms(node, guarded);
+                  default -> node;
+                }),
+        query.outputs());
   }
 
   /**
