@@ -31,7 +31,7 @@ could not hold both a task's number and a count without a chance of collision ac
 Rounds run inside one task, each as a small task of its own over held inputs. Running each round as a distributed statement was not built:
 it could not stream to a `LIMIT` or be correlated. The price is that the joined tables are brought to one node and read once a round. A
 `UNION` over 200 nodes and 2,000 edges went from over 20 s to 0.12 s. A counter pays about 50 microseconds a round, where a special case
-used to run it as one function.
+used to run it as one function. Half of a round was overload resolution, which is now cached.
 
 ## Changes
 One run decides everything and stores (file, position, deleted, new row) in a table that is then rolled back. Plans without calls then

@@ -126,7 +126,7 @@ next, since rows get an id without a sort. On 1,000 tickets with three notes eac
 
 Under an aggregate the count varies from run to run, with the step in which its read-ahead happens to end.
 
-The aim was also far less code, and that was missed: `planner/calls` is about as long as before. One mechanism could replace four rules: run the
+The aim was also far less code, and that was missed: `planner/calls` has about 1,900 lines of code, against 1,800. One mechanism could replace four rules: run the
 whole subquery for a batch of outer rows at a time, as a recursion runs its rounds. It was not built. Each batch would wait for its slowest
 call, and the inner table would have to fit on one node, so a count over 2 billion tickets would again ask about them all.
 

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.subquery;
 
-import java.util.function.UnaryOperator;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -215,20 +214,30 @@ public final class SubqueriesToJoins {
     return value;
   }
 
-  /** An uncorrelated subquery runs in any case, so its terms that can fail wait for a row to need them. */
+  /**
+   * An uncorrelated subquery runs in any case, so its terms that can fail wait for a row to need
+   * them.
+   */
   private Query onlyIfNeeded(Query query, List<Term> guard) {
-    if (guard.isEmpty() || guard.stream().anyMatch(Terms::hasCalls) || !Rels.free(query.rel()).isEmpty() || Rels.hasCalls(query.rel())) {
+    if (guard.isEmpty()
+        || guard.stream().anyMatch(Terms::hasCalls)
+        || !Rels.free(query.rel()).isEmpty()
+        || Rels.hasCalls(query.rel())) {
       return query;
     }
     Assignment needed = Assignment.of("needed", Logic.and(guard));
-    UnaryOperator<Term> guarded = term -> Terms.needsItsGuard(term) ? Logic.when(needed.variable(), term) : term;
+    UnaryOperator<Term> guarded =
+        term -> Terms.needsItsGuard(term) ? Logic.when(needed.variable(), term) : term;
     input = new Rel.Compute(input, List.of(needed));
     return new Query(
         Rels.rewrite(
             query.rel(),
             node ->
                 switch (node) {
-                  case Rel.Filter filter -> Rels.filter(filter.input(), Logic.conjuncts(filter.condition()).stream().map(guarded).toList());
+                  case Rel.Filter filter ->
+                      Rels.filter(
+                          filter.input(),
+                          Logic.conjuncts(filter.condition()).stream().map(guarded).toList());
                   case Rel.Unary _ -> Rels.mapTerms(node, guarded);
                   default -> node;
                 }),
