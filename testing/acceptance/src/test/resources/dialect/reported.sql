@@ -48,3 +48,5 @@ SELECT has_any_column_privilege(current_user, 't', 'SELECT'), has_column_privile
 SELECT count(*) FROM information_schema.sequences
 SELECT g, sum(f) OVER w, avg(f) FILTER (WHERE g % 3 > 0) OVER w, max(f) OVER w, min(n) OVER w, count(n) OVER w, avg(n) OVER w FROM generate_series(1, 3000) g, LATERAL (SELECT (g * 37 % 101) / 4::float8 AS f, CASE WHEN g % 900 > 400 THEN g * 7 % 1000 END AS n) v WINDOW w AS (PARTITION BY g > 2500 ORDER BY g ROWS BETWEEN 300 PRECEDING AND 5 FOLLOWING) ORDER BY g
 SELECT g, sum(g::float8) OVER w, min(-g) OVER w FROM generate_series(1, 3000) g WINDOW w AS (ORDER BY g * g / 2000 RANGE BETWEEN 700 PRECEDING AND 20 PRECEDING) ORDER BY g
+SELECT regexp_replace('a<img ' || repeat(E'x\n', 3000) || '>b<p>c', '<(.|\n)*?>', '', 'g'), regexp_replace('xabab', '(a|b)+?b', '-', 'g'), regexp_match('xabab', '(a|b)+')
+SELECT g, regexp_replace('é😀 a' || g || '.b', '(\w+)\.(b)', '\2\1', 'g'), 'Éa' || g ~* 'éA[1-3]$' FROM generate_series(1, 40) g

@@ -8,13 +8,21 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.PageProcessor;
+import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.plan.Generate;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.RunLengthEncodedBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins each row of a page with the rows of set-returning functions, a page at a time. */
@@ -27,7 +35,14 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
   private final PageProcessor arguments;
   private final PageBuilder generated;
 
-  public GeneratedPages(Generate node, StatementContext statement) {
+  /** For each input column that nothing above reads, a NULL to repeat in its place. */
+  private final Map<Integer, Block> blanks = new HashMap<>();
+
+  public GeneratedPages(Generate node, IntPredicate read, StatementContext statement) {
+    List<SqlType> inputTypes = node.input().types();
+    IntStream.range(0, inputTypes.size())
+        .filter(read.negate())
+        .forEach(column -> blanks.put(column, Blocks.nulls(inputTypes.get(column), 1)));
     this.node = node;
     functions =
         node.functions().stream()
@@ -61,9 +76,16 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
     private int row = -1;
     private long ordinal;
 
-    Expansion(Page input) {
-      this.input = input;
-      argumentValues = arguments.process(input);
+    Expansion(Page page) {
+      Block[] blocks = new Block[page.getChannelCount()];
+      Arrays.setAll(
+          blocks,
+          column ->
+              blanks.get(column) instanceof Block blank
+                  ? RunLengthEncodedBlock.create(blank, page.getPositionCount())
+                  : page.getBlock(column));
+      input = new Page(page.getPositionCount(), blocks);
+      argumentValues = arguments.process(page);
       long rowBytes = 1 + input.getSizeInBytes() / input.getPositionCount();
       maxRows = Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
     }

@@ -18,12 +18,18 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.ValueRows;
 import io.trino.spi.Page;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** Plans the nodes that pass rows on as they come. */
 public final class StreamingOperators implements OperatorPlanner {
   private static final int VALUE_ROWS_PER_PAGE = 1024;
+
+  private final Map<Generate, IntPredicate> columnsRead = new IdentityHashMap<>();
 
   @Override
   public Optional<Pipeline> plan(PlanNode node, TaskPlanner planner) {
@@ -32,16 +38,21 @@ public final class StreamingOperators implements OperatorPlanner {
         switch (node) {
           case Filter _, Project _ -> {
             Transform transform = Transform.of(node);
+            if (transform.input() instanceof Generate generate) {
+              columnsRead.put(generate, transform::reads);
+            }
             yield planner.plan(transform.input()).then(_ -> transforming(transform, statement));
           }
           case Limit limit ->
               planner
                   .gather(planner.plan(limit.input()))
                   .then(_ -> new LimitOperator(limit.offset(), limit.count()));
-          case Generate generate ->
-              planner
-                  .plan(generate.input())
-                  .then(_ -> new StreamingOperator(new GeneratedPages(generate, statement)));
+          case Generate generate -> {
+            IntPredicate read = Objects.requireNonNullElse(columnsRead.remove(generate), _ -> true);
+            yield planner
+                .plan(generate.input())
+                .then(_ -> new StreamingOperator(new GeneratedPages(generate, read, statement)));
+          }
           case GroupingSets sets ->
               planner
                   .plan(sets.input())

@@ -47,6 +47,17 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
         || projections.stream().anyMatch(Inflation::isPossible);
   }
 
+  boolean reads(int column) {
+    return (filter != null && reads(filter, column))
+        || projections.stream().anyMatch(each -> reads(each, column));
+  }
+
+  private static boolean reads(Expr expr, int column) {
+    return expr instanceof Expr.ColumnRef ref
+        ? ref.index() == column
+        : expr.arguments().stream().anyMatch(each -> reads(each, column));
+  }
+
   public PageProcessor compile(StatementContext statement) {
     return new PageProcessor(filter, projections, statement);
   }

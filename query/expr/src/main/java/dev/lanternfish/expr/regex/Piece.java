@@ -7,9 +7,15 @@ import java.util.stream.Collectors;
  * Part of a pattern, spelt for RE2/J and for java.util.regex.
  *
  * @param size about the size of its program
+ * @param oneCharacter whether it always matches exactly one, as {@code (.|\n)} does
  */
 record Piece(
-    String linear, String backtracking, long size, Preference preference, boolean mayBeEmpty) {
+    String linear,
+    String backtracking,
+    long size,
+    Preference preference,
+    boolean mayBeEmpty,
+    boolean oneCharacter) {
   /** Counted repeats are expanded, so nested ones multiply the size of the program. */
   private static final long MAX_SIZE = 20_000;
 
@@ -24,11 +30,15 @@ record Piece(
   }
 
   static Piece character(String text) {
-    return new Piece(text, text, 1, Preference.NONE, false);
+    return new Piece(text, text, 1, Preference.NONE, false, true);
+  }
+
+  static Piece backreference(String text) {
+    return new Piece(text, text, 1, Preference.NONE, false, false);
   }
 
   static Piece constraint(String linear, String backtracking) {
-    return new Piece(linear, backtracking, 0, Preference.NONE, true);
+    return new Piece(linear, backtracking, 0, Preference.NONE, true, false);
   }
 
   static Piece sequence(List<Piece> pieces) {
@@ -58,12 +68,19 @@ record Piece(
         pieces.stream().map(Piece::backtracking).collect(Collectors.joining(separator)),
         size,
         preference,
-        mayBeEmpty);
+        mayBeEmpty,
+        (pieces.size() == 1 || !separator.isEmpty())
+            && pieces.stream().allMatch(Piece::oneCharacter));
   }
 
   Piece grouped(String opening) {
     return new Piece(
-        opening + linear + ")", opening + backtracking + ")", size + 1, preference, mayBeEmpty);
+        opening + linear + ")",
+        opening + backtracking + ")",
+        size + 1,
+        preference,
+        mayBeEmpty,
+        oneCharacter);
   }
 
   Piece repeated(String quantifier, int copies, Preference outer, boolean optional) {
@@ -72,6 +89,7 @@ record Piece(
         backtracking + quantifier,
         size * Math.max(1, copies),
         outer,
-        mayBeEmpty || optional);
+        mayBeEmpty || optional,
+        false);
   }
 }

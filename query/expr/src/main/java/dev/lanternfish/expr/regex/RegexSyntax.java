@@ -129,7 +129,7 @@ final class RegexSyntax {
     if (choices.size() == 1) {
       return choices.getFirst();
     }
-    branches = true;
+    branches |= !choices.stream().allMatch(Piece::oneCharacter);
     // Both engines try choices in order, where PostgreSQL takes the longest.
     if (groups == groupsBefore) {
       choices.sort(Comparator.comparingLong(choice -> mirrored ? choice.size() : -choice.size()));
@@ -162,7 +162,7 @@ final class RegexSyntax {
       }
       needsBacktracking = true;
       branches = true;
-      return quantified(Piece.character(reference.group()), true);
+      return quantified(Piece.backreference(reference.group()), true);
     }
     Matcher opening = in.accept(OPENING);
     return opening == null
@@ -219,7 +219,7 @@ final class RegexSyntax {
     splitsUnpredictably |=
         repeats && preference == Preference.SHORTEST && atom.preference() != Preference.NONE;
     lazyQuantifiers += preference == Preference.SHORTEST ? 1 : 0;
-    branches |= compound;
+    branches |= compound && !atom.oneCharacter();
     return atom.repeated(
         quantifier.group(1) + ((preference == Preference.SHORTEST) != mirrored ? "?" : ""),
         most,

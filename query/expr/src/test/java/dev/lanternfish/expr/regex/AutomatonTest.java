@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class AutomatonTest {
   private static final List<String> ATOMS =
       List.of(
-          "a", "b", "é", ".", "[ab]", "[^a]", "\\w", "\\s", "(a|ab)", "(b)", "(\\w+)", "(?:ab)");
+          "a", "b", "é", ".", "[ab]", "[^a]", "\\w", "\\s", "(a|ab)", "(b)", "(a|é)", "(\\w+)",
+          "(?:ab)");
   private static final List<String> COUNTS =
       List.of("", "", "", "*", "+", "?", "{2}", "{1,2}", "*?", "+?");
   private static final List<String> EDGES = List.of("", "", "", "", "", "^", "$", "\\y", "|");
