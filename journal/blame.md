@@ -35,7 +35,8 @@ The rule passed 1,000 random schedules, and then put 5 NULLs in 100,000 rows on 
 is due, and the simulated one failed at once. So a row could fail many times in the bad spell, meet a 30 s straggler, and fail once more. By then half a minute of calm had made
 its earlier failures look rare. My first imitation did not show it in 50,000 rows, and showed one in 600,000. With 5% stragglers that fail when due, it failed at once.
 
-Each failure now counts as no rarer than others' failures were at its own time. The pooled test stays as a floor, since it is what copes with small counts.
+Each failure now counts as no rarer than others' failures were at its own time. The pooled test stays as a floor, since it is what copes with small counts. The real run then had no NULL, twice. Nor did 181
+simulated jobs of 3.4 million rows in all, under failure rates that jumped between 0 and 97%.
 
 ## When it is nobody's row
 
