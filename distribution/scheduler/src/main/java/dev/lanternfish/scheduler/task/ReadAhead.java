@@ -32,7 +32,7 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private long heldBytes;
   private long addedBytes;
   private long addedRows;
-  private long takenRows;
+  
   private boolean cutShort;
 
   /**
@@ -89,7 +89,7 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
       page = PageCodec.decode(Slices.wrappedBuffer(entry.read()));
       entry.release();
       heldBytes -= entry.length();
-      takenRows += page.getPositionCount();
+      
     }
     announce();
     return page;
@@ -139,10 +139,6 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
 
   synchronized long addedBytes() {
     return addedBytes;
-  }
-
-  synchronized long heldRows() {
-    return addedRows - takenRows;
   }
 
   @Override

@@ -206,8 +206,9 @@ final class Task {
       }
     }
     long read = readAhead().map(ReadAhead::addedRows).orElse(0L);
-    long held = readAhead().map(ReadAhead::heldRows).orElse(0L);
-    double decided = (1 - (double) held / Math.max(1, read)) * counters.decidedShare();
+    // Rows that were read ahead may lie in buffers that the calls have not looked at.
+    double received = read == 0 ? 1 : Math.min(1, (double) counters.receivedRows() / read);
+    double decided = received * counters.decidedShare();
     boolean whole = piece != null && done.isDone();
     return new Report.Task(
         spec.fragment().id(),

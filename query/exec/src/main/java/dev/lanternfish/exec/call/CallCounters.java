@@ -50,6 +50,10 @@ public final class CallCounters {
     waitingOperators.addAndGet(begins ? 1 : -1);
   }
 
+  public long receivedRows() {
+    return receivedRows.get();
+  }
+
   /** The share of the rows received that no longer wait. */
   public double decidedShare() {
     long decided = decidedRows.get();

@@ -260,6 +260,20 @@ class DurableJobsTest {
   }
 
   @Test
+  void rowsThatWereOnlyReadAreNoProgress() throws Exception {
+    define("unanswered", "CREATE");
+    rig.createTickets("narrow", 10, 10_000);
+    submit("unanswered", CREATE + "narrow");
+    Rig.eventually().until(() -> traffic("unanswered").answered > 300);
+    cluster.gateway().configure(Map.of("stalled", true));
+    long answered = Rig.settled(() -> traffic("unanswered").answered);
+
+    assertThat(sql.number("SELECT progress FROM system.jobs WHERE name = 'unanswered'"))
+        .isLessThan(1.1 * answered / 100_000);
+    sql.run("CANCEL JOB unanswered; DROP JOB unanswered");
+  }
+
+  @Test
   void aStoppedJobKeepsItsSourceFromCollection() throws Exception {
     define("pinned", "CREATE");
     rig.createTickets("source", 2, 20);
