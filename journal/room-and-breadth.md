@@ -16,7 +16,10 @@ even read `system.queries`. One row group fed one worker, which used 28% of the 
 
 Being an administrator does not make a statement urgent. The large queries that showed the fault were all an
 administrator's, and would have filled that reserve too. A statement is small by its estimated calls and scanned rows.
-`CrowdTest` holds 90 large queries and 10 idle cursors against a small query and a job; it was not run at 300 on 80 workers.
+
+With 300 large model queries on 8 workers of 1 GB, 59 ran and the rest queued. Thirty `LIMIT 10` queries beside them took
+0.9 s at the median and 1.7 s at worst, against 0.8 and 2.4 s when calm, and a job got its fifth of the 3,000 requests a
+second. That is one run on one overloaded machine. It was not tried on 80 workers.
 
 ## Breadth
 

@@ -32,7 +32,7 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private long heldBytes;
   private long addedBytes;
   private long addedRows;
-  
+
   private boolean cutShort;
 
   /**
@@ -89,7 +89,6 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
       page = PageCodec.decode(Slices.wrappedBuffer(entry.read()));
       entry.release();
       heldBytes -= entry.length();
-      
     }
     announce();
     return page;
