@@ -34,13 +34,13 @@ public final class NightBench implements Callable<Integer> {
     night.answerTokens = 50;
     night.tokensPerMinute = 600_000_000;
     night.tokenCounting = "usage";
-    night.behavior.put("per_output_token", "54ms");
-    night.behavior.put("round_trip", "80ms");
     return night;
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
+    options.behavior.putIfAbsent("per_output_token", "54ms");
+    options.behavior.putIfAbsent("round_trip", "80ms");
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
       Analysts beside = new Analysts(rig, analysts, Duration.ofMinutes(1));
