@@ -57,3 +57,6 @@ A job that was taken over did not hedge the requests that it inherited, since it
 With summaries of 3 s that never took over 4.5 s, analysts still waited 9 s to hedge a straggler, and their median query took 11.8 s. The trigger is now 3.1 deviations of the log latency above the
 median, and at most the old three times. A sum of squares would not do, since 1% at 30 s raises the deviation from 0.35 to 0.58, so owners report a histogram and the spread is read from its 84th percentile.
 A young site has heard only its quickest answers, and would hedge a sixth of its requests, so it goes no lower than what earlier statements found.
+
+Hedging sooner made most of a large site's hedges lose. The rule against losing then lowered both tiers below what was already spent, and one run of a 50 s job took 85 s, waiting for a straggler.
+That cause was found by reading, not by repeating the run. The late tier now has a count of its own, which losses do not lower, and a little more is kept for the last few stragglers.

@@ -30,7 +30,8 @@ final class HedgeBook {
 
   /**
    * A slow moment can use up the cap on requests that were about to finish. As much again is kept
-   * for those that are this many times older still, which are sure to be stragglers.
+   * for those that are this many times older still, which are sure to be stragglers, whether or not
+   * the early ones have won.
    */
   private static final long LATE_FACTOR = 3;
 
@@ -40,6 +41,10 @@ final class HedgeBook {
   /** With slow answers most hedges lose, and the few that win still decide when a job ends. */
   private static final long CALLS_PER_LOSING_HEDGE = 400;
 
+  /** A stall can use up both caps, so more is kept for when only so few stragglers are left. */
+  private static final long LAST_FEW = 32;
+
+  private static final long CALLS_PER_LAST_HEDGE = 20;
   private static final long LOSSES_BEFORE_JUDGING = 16;
   private static final long LOSSES_PER_WIN = 3;
   private static final long SAMPLES_FOR_A_MEDIAN = 5;
@@ -52,6 +57,7 @@ final class HedgeBook {
   private final Map<Object, Long> allowedByShare = new HashMap<>();
   private final Set<Object> toldToWaitLonger = new HashSet<>();
   private long allowedInAll;
+  private long allowedLate;
 
   HedgeBook(long limit) {
     this.limit = limit;
@@ -117,29 +123,36 @@ final class HedgeBook {
     long calls = 0;
     long won = 0;
     long lost = 0;
+    long due = 0;
     for (Reports.Site site : sites) {
       calls += site.stats().calls() - site.stats().hedges();
       won += site.races().won();
       lost += site.races().lost();
+      due += site.races().wanted() - site.stats().hedges();
     }
     boolean losing = lost >= LOSSES_BEFORE_JUDGING && lost > LOSSES_PER_WIN * won;
-    long share = losing ? calls / CALLS_PER_LOSING_HEDGE : FREE_HEDGES + calls / CALLS_PER_HEDGE;
-    long earlyCap = Math.min(limit, share);
-    long lateCap = Math.min(limit, 2 * share);
-    long cap = toldToWaitLonger.remove(holder) ? lateCap : earlyCap;
+    long share = FREE_HEDGES + calls / CALLS_PER_HEDGE;
+    long earlyCap = Math.min(limit, losing ? calls / CALLS_PER_LOSING_HEDGE : share);
+    long lateCap =
+        share + (due <= LAST_FEW ? Math.min(2 * LAST_FEW, calls / CALLS_PER_LAST_HEDGE) : 0);
     long before = allowedByShare.getOrDefault(holder, 0L);
-    long more = Math.max(0, Math.min(wanted - before, cap - allowedInAll));
+    boolean late = toldToWaitLonger.remove(holder);
+    long room = late ? lateCap - allowedLate : earlyCap - (allowedInAll - allowedLate);
+    long more = Math.max(0, Math.min(wanted - before, Math.min(room, limit - allowedInAll)));
     allowedByShare.put(holder, before + more);
     allowedInAll += more;
+    allowedLate += late ? more : 0;
+    boolean earlyUsedUp = allowedInAll - allowedLate >= earlyCap;
+    boolean allUsedUp = allowedInAll >= limit || (earlyUsedUp && allowedLate >= lateCap);
 
     boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < earlyCap / 4;
     OptionalDouble after =
         stragglerMillis(sites, remembered, ample ? LARGE_SITE_DEVIATIONS : DEVIATIONS);
-    if (after.isEmpty() || (allowedInAll >= lateCap && more == 0 && wanted > before)) {
+    if (after.isEmpty() || (allUsedUp && more == 0 && wanted > before)) {
       return new Reports.Hedges(0, before + more);
     }
     long afterMillis = Math.max(EARLIEST_MILLIS, Math.round(after.getAsDouble()));
-    if (allowedInAll >= earlyCap && more == 0) {
+    if (earlyUsedUp && (more == 0 || late)) {
       toldToWaitLonger.add(holder);
       afterMillis *= LATE_FACTOR;
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class HedgeBookTest {
   private final HedgeBook book = new HedgeBook(Long.MAX_VALUE);
+  private long sent;
 
   @Test
   void hedgesAreASmallShareOfCallsAcrossAccounts() {
@@ -35,6 +36,25 @@ class HedgeBookTest {
   void hedgingStopsWhenItDoesNotWin() {
     assertThat(grant(1, 5, site(1000, 10, 20)).allowed()).isEqualTo(5);
     assertThat(grant(1, 10, site(1000, 10, 40)).allowed()).isEqualTo(5);
+  }
+
+  @Test
+  void anOldStragglerIsHedgedHoweverManyEarlyHedgesHaveLost() {
+    assertThat(grant(1, 100, site(5000, 0, 0)).allowed()).isEqualTo(100);
+    Reports.Hedges losing = grant(1, 101, site(5000, 5, 95));
+
+    assertThat(losing.afterMillis()).isBetween(2500L, 2900L);
+    assertThat(grant(1, 101, site(5000, 5, 95)).allowed()).isEqualTo(101);
+  }
+
+  @Test
+  void theLastFewStragglersAreHedgedAfterAStallHasUsedUpBothCaps() {
+    for (int report = 0; report < 5; report++) {
+      grant(1, 3000, site(5000, 0, 0));
+    }
+    assertThat(grant(1, 216, site(5000, 0, 0)).allowed()).isEqualTo(216);
+
+    assertThat(grant(1, 219, site(5000, 0, 0)).allowed()).isEqualTo(219);
   }
 
   @Test
@@ -63,7 +83,13 @@ class HedgeBookTest {
   }
 
   private Reports.Hedges grant(long account, long wanted, Reports.Site site) {
-    return book.grant(account, wanted, List.of(site), Optional.empty());
+    var races = new Reports.Races(wanted, site.races().won(), site.races().lost());
+    CallStats stats = site.stats().plus(new CallStats(sent, 0, sent, 0, 0, 0, 0, 0));
+    var reported =
+        new Reports.Site(0, "small", "ai_filter", stats, site.times(), races, Health.IDLE);
+    Reports.Hedges granted = book.grant(account, wanted, List.of(reported), Optional.empty());
+    sent = granted.allowed();
+    return granted;
   }
 
   /** Log-normal around 300 ms, with 1% that take 30 s. */
