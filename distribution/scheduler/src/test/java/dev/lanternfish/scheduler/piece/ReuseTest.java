@@ -1,0 +1,180 @@
+package dev.lanternfish.scheduler.piece;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Ask;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.Filter;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
+import dev.lanternfish.plan.Partitioning;
+import dev.lanternfish.plan.PlanNode;
+import dev.lanternfish.plan.Project;
+import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.store.InMemoryStore;
+import java.net.URI;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When the pieces of one run may stand in for another's, and when they must not. */
+class ReuseTest {
+  private static final List<Column> COLUMNS = List.of(new Column("body", SqlType.TEXT));
+  private static final Expr BODY = new Expr.ColumnRef(0, SqlType.TEXT);
+  private static final Scan TICKETS =
+      new Scan(new ScanSource.Table("tickets", COLUMNS, "first"), List.of(0), null);
+  private static final Model SMALL = model("quill-small", 0, 0.15);
+
+  private final InMemoryStore store = new InMemoryStore();
+  private List<String> segments = List.of();
+
+  private static Model model(String remoteName, double temperature, double price) {
+    var gateway =
+        new Gateway(
+            "main",
+            URI.create("http://unused"),
+            new Quota(10, 0, 0, 0),
+            null,
+            Duration.ZERO,
+            Gateway.Http.AUTO);
+    return new Model(
+        "small",
+        gateway,
+        Model.Kind.CHAT,
+        remoteName,
+        price,
+        price,
+        temperature,
+        0,
+        1,
+        Duration.ofDays(1),
+        0);
+  }
+
+  private static ModelCall call(Model model, Expr guard, Expr argument, Expr keep) {
+    var ask = new Ask(new CallSite(0, ModelFunction.SUMMARIZE, model), guard, List.of(argument));
+    return new ModelCall(
+        TICKETS,
+        List.of(new ModelCall.Step(List.of(ask), keep)),
+        List.of(1),
+        false,
+        Limit.ALL,
+        Pace.NONE);
+  }
+
+  private static Optional<String> lineage(PlanNode rows) {
+    var write = new TableWrite(rows, new WriteTarget("digest", COLUMNS, ""));
+    var result = new RemoteSource(List.of(0), write.types(), List.of());
+    var plan =
+        new DistributedPlan(
+            List.of(
+                new Fragment(0, write, Fragment.Placement.WORKERS, Partitioning.GATHER),
+                new Fragment(1, result, Fragment.Placement.COORDINATOR, Partitioning.GATHER)),
+            List.of(),
+            Set.of(),
+            0);
+    return Lineage.of(plan, _ -> List.of(), ZoneOffset.UTC);
+  }
+
+  private static String lineageWith(Model model) {
+    return lineage(call(model, null, BODY, null)).orElseThrow();
+  }
+
+  /** The value in each place where a plan can hold an expression. */
+  private static List<PlanNode> plansWith(Expr value) {
+    Expr test = new Expr.Special(Expr.Form.IS_NULL, List.of(value), SqlType.BOOLEAN);
+    return List.of(
+        new Filter(TICKETS, test),
+        new Project(TICKETS, List.of(BODY, test)),
+        call(SMALL, test, BODY, null),
+        call(SMALL, null, test, null),
+        call(SMALL, null, BODY, test));
+  }
+
+  private PieceLog open(int resumes) {
+    return new PieceLog(store, "jobs/one/", resumes, segments, linked -> segments = linked);
+  }
+
+  private static Piece piece(long unit, int resumes, Map<Answer.Reason, Long> failedRows) {
+    return new Piece(
+        "stage", List.of(unit), resumes, List.of(), List.of(), List.of(), 1, 1, failedRows);
+  }
+
+  @Test
+  void anotherModelsAnswersAreNotKeptButANewPriceChangesNothing() {
+    assertThat(lineageWith(model("quill-small", 0, 9))).isEqualTo(lineageWith(SMALL));
+    assertThat(
+            Stream.of(
+                    SMALL,
+                    model("quill-large", 0, 0.15),
+                    model("quill-small", 1, 0.15),
+                    SMALL.withCache(1, SMALL.cacheTtl()))
+                .map(ReuseTest::lineageWith))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void nothingIsKeptThatReadsTheTimeOrDrawsANumber() {
+    Expr moment = new Expr.Constant(SqlType.TIMESTAMP, 0L);
+    for (Expr changing :
+        List.of(
+            new Expr.Call("now", List.of(), SqlType.TIMESTAMPTZ),
+            new Expr.Call("age", List.of(moment), SqlType.INTERVAL),
+            new Expr.Call("random", List.of(), SqlType.DOUBLE))) {
+      assertThat(plansWith(changing)).allSatisfy(plan -> assertThat(lineage(plan)).isEmpty());
+    }
+    assertThat(plansWith(new Expr.Call("age", List.of(moment, moment), SqlType.INTERVAL)))
+        .allSatisfy(plan -> assertThat(lineage(plan)).isPresent());
+  }
+
+  @Test
+  void failedRowsOutliveATakeoverAndAreTriedAgainOnResume() {
+    Piece clean = piece(1, 1, Map.of());
+    Piece failed = piece(2, 1, Map.of(Answer.Reason.values()[0], 1L));
+    open(1).record(List.of(clean, failed), Map.of());
+
+    assertThat(open(1).pieces("stage")).containsExactly(failed, clean);
+    assertThat(open(2).pieces("stage")).containsExactly(clean);
+  }
+
+  @Test
+  void aLongLogIsMergedIntoFewSegmentsThatHoldEveryPiece() {
+    List<Piece> pieces = LongStream.range(0, 40).mapToObj(n -> piece(n, 0, Map.of())).toList();
+    PieceLog log = open(0);
+    pieces.forEach(piece -> log.record(List.of(piece), Map.of("stage", 40)));
+
+    assertThat(store.list("jobs/")).hasSizeLessThanOrEqualTo(16).hasSameSizeAs(segments);
+    assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
+    assertThat(open(0).dealt("stage")).isEqualTo(40);
+  }
+
+  @Test
+  void rowsWaitAgainWhenTheirPieceIsLost() {
+    var coverage = new Coverage(List.of(new Unit(7, 0, 100), new Unit(8, 1, 30)), List.of(), 0);
+    Unit first = coverage.take(Coverage.Line.FRESH);
+    assertThat(coverage.waitingRows()).isEqualTo(30);
+    coverage.giveBack(List.of(first), Coverage.Line.LOST);
+    assertThat(coverage.waitingRows()).isEqualTo(130);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.lanternfish.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cluster.ControlPlane;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.activity.DailyLimits;
+import dev.lanternfish.engine.activity.UsageLedger;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.net.RpcServer;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A user with a limit of 10, on one coordinator. */
+class DailyLimitsTest {
+  private final InMemoryStore store = new InMemoryStore();
+  private final Catalog catalog = new Catalog(store);
+  @AutoClose private final Transport transport = new Transport("test", 1);
+
+  @AutoClose
+  private final RpcServer rpc =
+      RpcServer.start(transport, new RpcServer.Config("only", "127.0.0.1", null, 0, "secret"));
+
+  @AutoClose
+  private final ControlPlane cluster =
+      new ControlPlane(
+          rpc,
+          store,
+          catalog,
+          new Member(rpc.self(), Member.Role.COORDINATOR, Member.State.ACTIVE, 0, 0),
+          () -> Load.NONE);
+
+  private final Coordinators coordinators = new Coordinators(rpc, cluster.membership());
+  private final UsageLedger ledger = new UsageLedger(catalog, coordinators);
+  private final DailyLimits limits = new DailyLimits(catalog, coordinators, ledger);
+
+  @BeforeEach
+  void createUser() {
+    Edit create =
+        draft ->
+            draft.create(Keyspace.ROLES, "ana", RoleEntry.named("ana").withDailyModelCost(10.0));
+    catalog.commit(create::changeOf);
+  }
+
+  private StatementContext start() {
+    var activity = new Activity("ana", "SELECT");
+    limits.admit(activity);
+    return new StatementContext(
+        activity.id(), "only", "ana", false, Instant.now(), ZoneOffset.UTC, ModelSettings.DEFAULT);
+  }
+
+  @Test
+  void cleaningUpKeepsWhatWasSpentToday() {
+    limits.add(start(), "small", new CallStats(1, 0, 0, 0, 0, 0, 0, 4));
+    ledger.save();
+    CatalogSnapshot saved = catalog.snapshot();
+    assertThat(saved.containsAny("spending/")).isTrue();
+
+    ledger.expire();
+    assertThat(catalog.snapshot().version()).isEqualTo(saved.version());
+  }
+}

@@ -1,0 +1,52 @@
+package dev.lanternfish.store.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
+import java.time.Duration;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** A store that stops answering in the middle of a commit. */
+class UndecidedTest {
+  private final Catalog catalog =
+      new Catalog(
+          new InMemoryStore() {
+            @Override
+            public boolean putIfAbsent(String key, byte[] content) {
+              throw StoreException.unclear("timed out", null);
+            }
+          },
+          new Sleeper() {
+            private long now;
+
+            @Override
+            public long nanoTime() {
+              return now;
+            }
+
+            @Override
+            public void sleep(Duration duration) {
+              now += duration.toNanos();
+            }
+          });
+
+  private static void assertFails(ThrowingCallable action, SqlState state) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SqlException.class, error -> assertThat(error.state()).isEqualTo(state));
+  }
+
+  @Test
+  void onlyTheCommitThatWasSentIsToldThatItsOutcomeIsUnknown() {
+    assertFails(
+        () -> catalog.commit(_ -> Change.NONE.put("n", 1)),
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    assertFails(catalog::snapshot, SqlState.IO_ERROR);
+    assertFails(() -> catalog.commit(_ -> Change.NONE.put("n", 2)), SqlState.IO_ERROR);
+  }
+}

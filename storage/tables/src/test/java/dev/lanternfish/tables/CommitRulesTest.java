@@ -1,0 +1,85 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.store.InMemoryStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a commit may be carried over, one rule at a time. */
+class CommitRulesTest {
+  private final InMemoryStore store = new InMemoryStore();
+  private final Warehouse one = new Warehouse(store);
+  private final Warehouse other = new Warehouse(store);
+
+  @BeforeEach
+  void createTable() {
+    one.create("", column("id", SqlType.BIGINT));
+    one.insert(List.of(row(1L)));
+  }
+
+  private Transaction upsert(long... ids) {
+    Transaction transaction = one.tables.begin();
+    transaction.relyOnAbsence(T, List.of(Set.of(0)));
+    one.insert(transaction, Arrays.stream(ids).mapToObj(Warehouse::row).toList());
+    return transaction;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 21})
+  void anUpsertCommitsBesideKeysOnEitherSideOfItsOwn(long theirs) {
+    try (Transaction upsert = upsert(10, 20)) {
+      other.insert(List.of(row(theirs)));
+      upsert.commit();
+    }
+    assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(10L), row(20L), row(theirs));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 20})
+  void anUpsertLosesToItsLeastOrGreatestKey(long theirs) {
+    try (Transaction upsert = upsert(10, 20)) {
+      other.insert(List.of(row(theirs)));
+      assertFails(upsert::commit, SqlState.SERIALIZATION_FAILURE, "concurrent");
+    }
+  }
+
+  @Test
+  void aTableIsNotCreatedOverAnother() {
+    one.commit(
+        transaction ->
+            assertFails(
+                () -> transaction.create(T, List.of(column("id", SqlType.BIGINT)), Map.of()),
+                SqlState.DUPLICATE_TABLE,
+                "already exists"));
+    assertThat(other.read()).containsExactly(row(1L));
+  }
+
+  @Test
+  void aSmallCommitIsRepeatedOnALargeOneAndNotTheOtherWayRound() {
+    other.commit(transaction -> transaction.drop(T));
+    other.create("id", column("id", SqlType.BIGINT));
+    try (Transaction small = one.tables.begin()) {
+      one.insert(small, List.of(row(-1L)));
+      other.insert(LongStream.range(0, 50).mapToObj(Warehouse::row).toList());
+      long large = other.table().metadata().currentSnapshot().snapshotId();
+      small.commit();
+      assertThat(one.table().metadata().currentSnapshot().summary())
+          .containsEntry("added-data-files", "1");
+      assertThat(one.table().metadata().currentSnapshot().parentId()).isEqualTo(large);
+    }
+  }
+}
