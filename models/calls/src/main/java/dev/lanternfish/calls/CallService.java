@@ -4,6 +4,7 @@ import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.Storage;
+import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Ledgers;
@@ -138,6 +139,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   public void erase(Model retired) {
     Shelf shelf = Shelf.of(retired);
     AnswerStore.retire(store, shelf, () -> eraseOnWorkers(shelf));
+    VectorSpace.erase(store, shelf);
   }
 
   /** A worker that misses this learns of it from the store. */

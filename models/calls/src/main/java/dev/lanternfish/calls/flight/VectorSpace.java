@@ -9,6 +9,8 @@ import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.store.ObjectStore;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -29,12 +31,17 @@ public record VectorSpace(String servedBy, int dimensions) {
 
   /** Changes whenever the model's answers start afresh. */
   static String key(Model model) {
-    return "vector-spaces/"
-        + Hashing.sha256()
-            .newHasher()
-            .putLong(Shelf.of(model).id())
-            .putBytes(AnswerIdentity.of(model, ModelFunction.EMBED.question(List.of())))
-            .hash();
+    byte[] identity = AnswerIdentity.of(model, ModelFunction.EMBED.question(List.of()));
+    return prefix(Shelf.of(model)) + Hashing.sha256().hashBytes(identity);
+  }
+
+  /** Deletes the records for a shelf whose answers are erased. */
+  public static void erase(ObjectStore store, Shelf shelf) {
+    store.list(prefix(shelf)).forEach(each -> store.delete(each.key()));
+  }
+
+  private static String prefix(Shelf shelf) {
+    return "vector-spaces/" + HexFormat.of().toHexDigits(shelf.id()) + "/";
   }
 
   boolean admits(VectorSpace other) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.catalog;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,17 @@ public sealed interface Need {
       catalog
           .get(Keyspace.MODELS, name)
           .ifPresent(model -> user.require(privilege, model.access(), "model", name));
+    }
+  }
+
+  /** Fails with 42704, since the answers of a dropped model would be paid for and not kept. */
+  record ModelExists(String name) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      if (!catalog.contains(Keyspace.MODELS, name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "model \"" + name + "\" was dropped while in use");
+      }
     }
   }
 

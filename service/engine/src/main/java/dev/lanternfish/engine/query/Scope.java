@@ -45,6 +45,11 @@ public record Scope(
       need.check(definitions, principal);
     }
     transaction().need(user(), need);
+    requireWhileRunning(need);
+  }
+
+  /** Cancels the statement once this is no longer met. Its commit does not need it. */
+  void requireWhileRunning(Need need) {
     // What rests on the transaction's own changes cannot be checked from outside it.
     var committed = new Draft(services.catalog().cached());
     if (!transaction().hasChanges() || need.isMet(committed, Principal.of(committed, user()))) {

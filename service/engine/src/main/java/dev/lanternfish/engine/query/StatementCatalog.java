@@ -251,6 +251,7 @@ public final class StatementCatalog implements CatalogView {
     ModelEntry entry =
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);
     scope.require(new Need.OnModel(entry.name(), Privilege.USAGE));
+    scope.requireWhileRunning(new Need.ModelExists(entry.name()));
     Model model = entry.resolve(definitions);
     effects.gateways.add(model.gateway().name());
     if (model.fallback() != null) {

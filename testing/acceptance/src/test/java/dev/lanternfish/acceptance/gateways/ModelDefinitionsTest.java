@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModel;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -94,6 +97,32 @@ class ModelDefinitionsTest {
   }
 
   @Test
+  void droppingAModelStopsItsJobAndLeavesNoRecordOfItsVectors() throws Exception {
+    sql.run(
+        "CREATE GATEWAY slow WITH (url = '%s', requests_per_second = 5)".formatted(other.url()));
+    sql.run("CREATE MODEL doomed WITH (gateway = 'slow')");
+    sql.run(
+        "SUBMIT JOB doomed AS CREATE TABLE doomed AS"
+            + " SELECT ai_summarize('t' || i, model => 'doomed') FROM generate_series(1, 300) i");
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> other.client().stats().arrivals > 0);
+    sql.run("DROP MODEL doomed");
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB doomed")).hasMessageContaining("was dropped");
+
+    long before = vectorSpaces();
+    sql.run("BEGIN");
+    sql.run("CREATE TABLE embedded (v real[])");
+    sql.run("CREATE MODEL brief WITH (gateway = 'main', kind = 'embedding')");
+    sql.run("INSERT INTO embedded SELECT ai_embed('a', model => 'brief')");
+    assertThat(vectorSpaces()).isEqualTo(before + 1);
+    sql.run("DROP MODEL brief");
+    sql.run("COMMIT");
+    assertThat(vectorSpaces()).isEqualTo(before);
+    assertThat(sql.number("SELECT count(v) FROM embedded")).isEqualTo(1);
+  }
+
+  @Test
   void aKeyFileIsReadAgain() throws Exception {
     Path file = cluster.dir().resolve("key");
     sql.run(
@@ -151,6 +180,13 @@ class ModelDefinitionsTest {
         """
             .formatted(model));
     return arrivals() - before;
+  }
+
+  private static long vectorSpaces() throws IOException {
+    Path folder = Files.createDirectories(cluster.dir().resolve("store/vector-spaces"));
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(Files::isRegularFile).count();
+    }
   }
 
   private long arrivals() {
