@@ -42,3 +42,11 @@ A damaged newest ledger may have granted anything, so skipping it is unsafe. An 
 
 A worker on a copy of the store found the real keeper there, joined, and wrote table files that only the copy had. The copy has the same id and, on another server, the same
 location. What it cannot have is the keeper's next ledger, so a node joins once it has seen one appear. Having the node write a marker would also catch a live replica, which this does not, but would change the copy.
+
+The first form had a joining worker read ten times a second until it saw one. When 396 started at once on three small MinIO nodes, the keeper's next write timed out for over a minute, and so nobody ever
+saw a new ledger. I believe that their probes of its key starved it; the simulated store has no load, and could not show that. A worker now reads again only when a renewal names a ledger that it has not read, and
+rests ten times as long as a slow read took. The same start then took 35 s, and 396 more 41 s.
+
+## On separate machines
+
+At 5,000 requests/s over four MinIO nodes, a job used 98% or more in every 5 s, both with one disk slowed for 45 s and with one node destroyed. New statements still read the catalog, and waited up to 13.5 s.

@@ -32,7 +32,7 @@ A newcomer was paced by what it had been granted so far, and used freed permits 
 (1,890 in 100 ms against 1,593). It is now paced at seven eighths while it is short.
 
 Shards wandered during an outage because a worker that has not tried the gateway looks healthy. An owner is now dealt out only once another has sent, and otherwise one at a time with doubling gaps: at most 13 of 40 workers own shards during a
-40 s outage. My first version counted a request from an owner that reported itself cut off in the same heartbeat, and all 40 took a turn.
+40 s outage. My first version counted a request from an owner that reported itself cut off in the same heartbeat, and all 40 took a turn. The second dealt out those that were a heartbeat late to notice that the outage had ended.
 
 ## Lending
 
@@ -54,5 +54,8 @@ A worker's first wide exchange opens a link to and from every other. 400 links b
 |---|---|---|---|
 | the JDK's | 7.9 to 8.8 | 3.7 to 4.5 | 165 MB |
 | **BoringSSL** | 3.2 to 3.6 | 1.0 to 1.4 | 14 MB |
+
+On separate machines the first `GROUP BY` on 399 workers took 5.5 s, against 11.9 s before and a goal of 3 s. Later ones took 4.0 and 5.3 s, so links were no longer the main cost; the store was three cores.
+On 795 it took 6.6 s, where 744 had failed. The rig was not the same as before, and so few rows get only 20 readers.
 
 Netty exports no key material from BoringSSL, so the proof of the secret covers the server's public key instead. Opening all links in the background was not built: it would not help a new cluster, and 800 workers would hold 640,000 idle connections.

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.keeper;
 
+import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -27,6 +28,9 @@ final class Owners {
   /** A step adds one owner for so many that there are. */
   private static final int OWNERS_PER_NEWCOMER = 8;
 
+  /** Owners report the start of an outage, and its end, up to this far apart. */
+  private static final long REPORT_LAG = 2 * HEARTBEAT;
+
   private static final long FIRST_TRIAL_GAP = 4 * SECOND;
   private static final long LONGEST_TRIAL_GAP = 32 * SECOND;
 
@@ -45,6 +49,7 @@ final class Owners {
   private final Set<Peer> dealtOut = new HashSet<>();
   private Set<Peer> current;
   private long sentAt = NEVER;
+  private long sendingSince = NEVER;
   private long stepAt = NEVER;
   private long trialAt = NEVER;
   private long trialGap = FIRST_TRIAL_GAP;
@@ -56,6 +61,7 @@ final class Owners {
 
   /** An owner has sent requests, which it does only on a connection that is ready. */
   void sent(long now) {
+    sendingSince = now - sentAt < BUSY_FOR ? sendingSince : now;
     sentAt = now;
   }
 
@@ -104,19 +110,23 @@ final class Owners {
         ranked.stream().filter(each -> !each.reachesGateway()).map(Candidate::peer).toList();
     cutOffSince.keySet().retainAll(Set.copyOf(cutOff));
     dealtOut.retainAll(cutOffSince.keySet());
-    if (sentAt > trialAt) {
+    if (othersHaveSentSince(trialAt)) {
       trialAt = NEVER;
       trialGap = FIRST_TRIAL_GAP / 2;
     }
     for (Peer peer : cutOff) {
       long since = cutOffSince.computeIfAbsent(peer, _ -> now);
-      if (!current.contains(peer) || sentAt > since) {
+      if (!current.contains(peer) || othersHaveSentSince(since)) {
         dealtOut.add(peer);
       } else if (now - trialAt >= trialGap && dealtOut.add(peer)) {
         trialAt = now;
         trialGap = Math.min(LONGEST_TRIAL_GAP, 2 * trialGap);
       }
     }
+  }
+
+  private boolean othersHaveSentSince(long time) {
+    return sentAt > Math.max(time, sendingSince) + REPORT_LAG;
   }
 
   private boolean owns(Candidate candidate) {

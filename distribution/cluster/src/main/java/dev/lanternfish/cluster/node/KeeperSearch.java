@@ -33,6 +33,11 @@ final class KeeperSearch {
   /** A new keeper calls on all members, so a worker's reads are only a fallback. */
   private static final long IDLE_PERIOD = SECOND;
 
+  /** A worker spends at most this part of its time on a store that is slow. */
+  private static final int READS_APART = 10;
+
+  private static final long LONGEST_PERIOD = 5 * SECOND;
+
   interface Listener {
     void onNewKeeper();
 
@@ -53,6 +58,8 @@ final class KeeperSearch {
   private long heardAt = NEVER;
   private long changedAt = NEVER;
   private long readAt = NEVER;
+  private long readTook;
+  private long lastRead;
   private boolean stuck;
   private boolean reading;
   private boolean failing;
@@ -116,16 +123,12 @@ final class KeeperSearch {
 
   void tick() {
     long now = environment.now();
-    boolean eager = isCoordinator() || !proof.isProved();
     OptionalLong own = office.ledger();
     if (own.isPresent()) {
       proof.wrote();
       learn(self.peer(), own.getAsLong());
     }
-    if (reading
-        || own.isPresent()
-        || (now - heardAt < SILENT && proof.isProved() && !(stuck && isCoordinator()))
-        || now - readAt < (eager && !failing ? EAGER_PERIOD : IDLE_PERIOD)) {
+    if (reading || own.isPresent() || !hasReasonToRead(now) || now - readAt < period()) {
       return;
     }
     reading = true;
@@ -134,12 +137,31 @@ final class KeeperSearch {
         .whenComplete(
             (newest, failure) -> {
               reading = false;
+              readTook = environment.now() - readAt;
               if (failure == null) {
                 onRead(newest);
               } else {
                 onFailure(SqlException.from(failure));
               }
             });
+  }
+
+  /** To prove the store, it waits until the keeper tells of a ledger that it has not yet read. */
+  private boolean hasReasonToRead(long now) {
+    return now - heardAt >= SILENT
+        || (stuck && isCoordinator())
+        || (!proof.isProved() && newestLedger > lastRead);
+  }
+
+  /** Each read probes the next ledger's key, so a crowd of them can starve its write. */
+  private long period() {
+    if (isCoordinator()) {
+      return failing ? IDLE_PERIOD : EAGER_PERIOD;
+    }
+    long usual = failing || proof.isProved() ? IDLE_PERIOD : EAGER_PERIOD;
+    return hearsKeeper() && !failing
+        ? usual
+        : Math.clamp(READS_APART * readTook, usual, LONGEST_PERIOD);
   }
 
   private void onFailure(SqlException failure) {
@@ -153,6 +175,7 @@ final class KeeperSearch {
 
   private void onRead(Optional<Ledger> newest) {
     failing = false;
+    lastRead = newest.map(Ledger::number).orElse(0L);
     newest.ifPresent(ledger -> learn(ledger.keeper(), ledger.number()));
     proof.read(newest, keeper, newestLedger, environment.now());
     if (proof.isRefuted(environment.now())) {
@@ -165,7 +188,7 @@ final class KeeperSearch {
     }
     newest.ifPresent(this::lookForEarlierLife);
     // A store that shows less than is known to be in it has lost its way, and is not written to.
-    boolean current = newest.map(Ledger::number).orElse(0L) == newestLedger;
+    boolean current = lastRead == newestLedger;
     if (isCoordinator() && current && newest.map(this::isAbandoned).orElse(true)) {
       office.takeOver(newest, progressAt);
     }

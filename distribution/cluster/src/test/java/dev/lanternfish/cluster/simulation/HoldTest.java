@@ -87,6 +87,23 @@ class HoldTest extends Scenario {
   }
 
   @Test
+  void workersThatWaitToJoinLeaveTheStoreAloneWhileTheKeeperCannotWrite() {
+    start(perSecond(100), 1, 20);
+    List<Machine> late = workers().subList(2, 20);
+    late.forEach(worker -> worker.kill(false));
+    rate(3);
+    world.keeper().toStore.cutUntil(in(20));
+    rate(2);
+    late.forEach(Machine::start);
+    rate(2);
+    long probes = world.store.ledgerProbes();
+    rate(10);
+    assertThat(world.store.ledgerProbes()).isEqualTo(probes);
+    rate(8);
+    assertThat(world.keeper().node().control.members()).hasSize(21);
+  }
+
+  @Test
   void nothingIsListedAndOldLedgersGo() {
     start(perSecond(100), 2, 2);
     long listings = world.store.ledgerListings();

@@ -27,6 +27,7 @@ final class Store {
   private long ledgerWrites;
   private long ledgerBytes;
   private long ledgerListings;
+  private long ledgerProbes;
 
   Store(World world) {
     this.world = world;
@@ -75,6 +76,10 @@ final class Store {
     return truth.list("keeper/0").stream().map(ObjectStore.Listed::key).reduce((_, last) -> last);
   }
 
+  long ledgerProbes() {
+    return ledgerProbes;
+  }
+
   long ledgerListings() {
     return ledgerListings;
   }
@@ -102,6 +107,7 @@ final class Store {
 
       @Override
       public Optional<Listed> stat(String key) {
+        ledgerProbes += key.startsWith("keeper/") ? 1 : 0;
         return request(node, () -> truth.stat(key));
       }
 
