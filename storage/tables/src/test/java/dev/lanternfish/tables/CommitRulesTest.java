@@ -6,9 +6,13 @@ import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Change;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -81,5 +85,72 @@ class CommitRulesTest {
           .containsEntry("added-data-files", "1");
       assertThat(one.table().metadata().currentSnapshot().parentId()).isEqualTo(large);
     }
+  }
+
+  @Test
+  void aLookUpThatAnInsertHasOvertakenAddsNoRow() {
+    try (Transaction upsert = one.tables.begin()) {
+      upsert.relyOnAbsence(T, List.of(Set.of(0)));
+      other.insert(List.of(row(10L)));
+      upsert.refresh();
+      assertFails(
+          () -> one.insert(upsert, List.of(row(10L))),
+          SqlState.SERIALIZATION_FAILURE,
+          "concurrent");
+    }
+  }
+
+  @Test
+  void aConditionIsForNewerCatalogsAndDoesNotStopARollback() {
+    try (Transaction transaction = one.tables.begin()) {
+      transaction.require(
+          catalog -> {
+            if (!catalog.contains("grant")) {
+              throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "denied");
+            }
+          });
+      other.catalog.commit(_ -> Change.NONE.put("grant", true));
+      one.insert(transaction, List.of(row(2L)));
+      transaction.rollbackTo(transaction.savepoint());
+      transaction.commit();
+    }
+    assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L));
+  }
+
+  @Test
+  void aJobDoesNotCatchUpWithAnotherTableOfTheSameName() {
+    try (Transaction job = one.tables.begin()) {
+      other.commit(transaction -> transaction.drop(T));
+      other.create("", column("id", SqlType.BIGINT));
+      assertFails(
+          () -> job.catchUp(T, "nightly"), SqlState.SERIALIZATION_FAILURE, "while the job ran");
+    }
+  }
+
+  private void claim(Duration left, boolean againstInserts) {
+    one.catalog.commit(
+        newest -> new Claim("nightly", Instant.now().plus(left), againstInserts).on(T, newest));
+  }
+
+  @Test
+  void othersGiveWayToAJobsClaimUntilItLapses() {
+    claim(Duration.ofDays(1), false);
+    other.insert(List.of(row(2L)));
+    assertFails(
+        () -> other.commit(delete -> delete.replace(T, other.table().files(), List.of())),
+        SqlState.SERIALIZATION_FAILURE,
+        "nightly");
+
+    claim(Duration.ofDays(1), true);
+    assertFails(() -> other.insert(List.of(row(-1L))), SqlState.SERIALIZATION_FAILURE, "nightly");
+    one.commit(
+        job -> {
+          job.catchUp(T, "nightly");
+          one.insert(job, List.of(row(3L)));
+        });
+
+    claim(Duration.ofDays(-1), true);
+    other.insert(List.of(row(4L)));
+    assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L), row(3L), row(4L));
   }
 }

@@ -11,6 +11,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.Times;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.schema.Pruning;
@@ -101,5 +102,48 @@ class PruningLimitsTest {
     return Values.page(
         List.of(SqlType.BIGINT),
         LongStream.range(0, 200).mapToObj(n -> row(n % partitions)).toList());
+  }
+
+  @Test
+  void aDateColumnIsComparedWithATimestampInDays() {
+    warehouse.create("", column("x", SqlType.DATE));
+    warehouse.insert(List.of(row(20_000L)));
+    Expr midnight =
+        new Expr.Special(
+            Expr.Form.CAST, List.of(new Expr.ColumnRef(0, SqlType.DATE)), SqlType.TIMESTAMP);
+
+    assertThat(
+            read(
+                compare(
+                    midnight, "=", new Expr.Constant(SqlType.TIMESTAMP, Times.startOfDay(20_000)))))
+        .hasSize(1);
+    assertThat(
+            read(
+                compare(
+                    midnight, "=", new Expr.Constant(SqlType.TIMESTAMP, Times.startOfDay(20_002)))))
+        .isEmpty();
+  }
+
+  @Test
+  void aDateTooDistantForATimestampLiesBeyondThemAll() {
+    warehouse.create("", column("x", SqlType.TIMESTAMP));
+    warehouse.insert(List.of(row(0L)));
+    Expr day =
+        new Expr.Special(
+            Expr.Form.CAST, List.of(new Expr.ColumnRef(0, SqlType.TIMESTAMP)), SqlType.DATE);
+
+    assertThat(read(compare(day, "<", new Expr.Constant(SqlType.DATE, 150_000_000L)))).hasSize(1);
+  }
+
+  @Test
+  void anEqualityOnTheHiddenColumnReadsOneFile() {
+    warehouse.create("x", column("x", SqlType.BIGINT));
+    warehouse.insert(List.of(row(1L), row(2L)));
+    String file = warehouse.table().files().getFirst();
+    Expr named =
+        compare(new Expr.ColumnRef(0, SqlType.TEXT), "=", new Expr.Constant(SqlType.TEXT, file));
+
+    assertThat(warehouse.read(new Scan(warehouse.table().source(), List.of(Scan.FILE_PATH), named)))
+        .containsExactly(row(file));
   }
 }

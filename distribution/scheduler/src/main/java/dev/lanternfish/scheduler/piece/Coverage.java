@@ -70,10 +70,6 @@ public final class Coverage {
     return line == Line.FRESH ? fresh : lost;
   }
 
-  public int waiting(Line line) {
-    return line(line).cardinality();
-  }
-
   /** The unit that {@link #take} would give. */
   public Optional<Unit> peek(Line line) {
     int first = line(line).nextSetBit(0);

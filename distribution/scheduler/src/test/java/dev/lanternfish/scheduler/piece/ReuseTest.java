@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.piece;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
@@ -27,6 +28,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -150,9 +152,10 @@ class ReuseTest {
 
   @Test
   void failedRowsOutliveATakeoverAndAreTriedAgainOnResume() {
-    Piece clean = piece(1, 1, Map.of());
-    Piece failed = piece(2, 1, Map.of(Answer.Reason.values()[0], 1L));
-    open(1).record(List.of(clean, failed), Map.of());
+    PieceLog log = open(1);
+    Piece clean = piece(1, log.resumes(), Map.of());
+    Piece failed = piece(2, log.resumes(), Map.of(Answer.Reason.REFUSED, 1L));
+    log.record(List.of(clean, failed), Map.of());
 
     assertThat(open(1).pieces("stage")).containsExactly(failed, clean);
     assertThat(open(2).pieces("stage")).containsExactly(clean);
@@ -162,9 +165,14 @@ class ReuseTest {
   void aLongLogIsMergedIntoFewSegmentsThatHoldEveryPiece() {
     List<Piece> pieces = LongStream.range(0, 40).mapToObj(n -> piece(n, 0, Map.of())).toList();
     PieceLog log = open(0);
-    pieces.forEach(piece -> log.record(List.of(piece), Map.of("stage", 40)));
+    int most = 0;
+    for (Piece piece : pieces) {
+      log.record(List.of(piece), Map.of("stage", 40));
+      most = Math.max(most, segments.size());
+    }
 
-    assertThat(store.list("jobs/")).hasSizeLessThanOrEqualTo(16).hasSameSizeAs(segments);
+    assertThat(most).isBetween(2, 16);
+    assertThat(store.list("jobs/")).hasSameSizeAs(segments);
     assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
     assertThat(open(0).dealt("stage")).isEqualTo(40);
   }
@@ -176,5 +184,24 @@ class ReuseTest {
     assertThat(coverage.waitingRows()).isEqualTo(30);
     coverage.giveBack(List.of(first), Coverage.Line.LOST);
     assertThat(coverage.waitingRows()).isEqualTo(130);
+  }
+
+  @Test
+  void onlyASegmentThatIsLostIsDoneAgain() {
+    open(0).record(List.of(piece(1, 0, Map.of())), Map.of());
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public Optional<byte[]> get(String key) {
+            throw StoreException.unclear("timed out", null);
+          }
+        };
+    assertThatThrownBy(() -> new PieceLog(silent, "jobs/one/", 0, segments, _ -> {}))
+        .hasMessageContaining("timed out");
+
+    store.put(segments.getFirst(), new byte[1]);
+    assertThat(open(0).pieces("stage")).isEmpty();
+    store.delete(segments.getFirst());
+    assertThat(open(0).pieces("stage")).isEmpty();
   }
 }

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.spending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.ModelSettings;
@@ -32,7 +33,19 @@ class AccountTest {
     public void end() {}
   }
 
-  private final Account account = new Account(1, STATEMENT, null, () -> {});
+  private static final class ValidLease implements StatementLeases.Lease {
+    @Override
+    public boolean isValid() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private int urgentReports;
+  private final Account account =
+      new Account(1, STATEMENT, new ValidLease(), () -> urgentReports++);
 
   private boolean reportsAgainAfterAnEmptyGrant() {
     account.granted(account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, true, null));
@@ -46,5 +59,28 @@ class AccountTest {
 
     account.need(new Amount(1, 100, 0.01));
     assertThat(reportsAgainAfterAnEmptyGrant()).isTrue();
+  }
+
+  @Test
+  void aStuckAccountReportsAsSoonAsABillFreesSomeBudget() {
+    var request = new Amount(1, 100, 0.01);
+    var site = new Tally(null);
+    account.granted(account.report(), new Reports.Grant(request, List.of(), false, true, null));
+    assertThat(account.isCostLimited()).isTrue();
+    account.send(site, Tally.Purpose.FIRST, request);
+    assertThat(account.covers(request)).isFalse();
+    account.need(request);
+    int before = urgentReports;
+
+    account.settle(site, request, Bill.NOTHING);
+    assertThat(urgentReports).isEqualTo(before + 1);
+  }
+
+  @Test
+  void anAccountThatHasEndedSendsNothing() {
+    assertThat(account.maySend()).isTrue();
+    account.end();
+    assertThat(account.hasEnded()).isTrue();
+    assertThat(account.maySend()).isFalse();
   }
 }

@@ -118,4 +118,12 @@ class HedgeBookTest {
         new Reports.Races(0, won, lost),
         Health.IDLE);
   }
+
+  @Test
+  void evenAnswersThatNeverVaryGetSomeTimeBeyondTheMedian() {
+    assertThat(
+            book.grant(1, 0, List.of(site(0, 0, 0)), Optional.of(new Latency(1000, 0)))
+                .afterMillis())
+        .isEqualTo(1300);
+  }
 }

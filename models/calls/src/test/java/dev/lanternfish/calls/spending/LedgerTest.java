@@ -89,4 +89,9 @@ class LedgerTest {
     assertThat(hear(2, Health.IDLE, 60).failure()).isNull();
     assertThat(ledger.waitingFor()).isEmpty();
   }
+
+  @Test
+  void aStatementWithoutALimitIsNotHeldToOne() {
+    assertThat(hear(1, Health.IDLE, 0).underLimit()).isFalse();
+  }
 }

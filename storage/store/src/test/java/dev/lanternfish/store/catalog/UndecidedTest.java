@@ -8,6 +8,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -48,5 +50,28 @@ class UndecidedTest {
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     assertFails(catalog::snapshot, SqlState.IO_ERROR);
     assertFails(() -> catalog.commit(_ -> Change.NONE.put("n", 2)), SqlState.IO_ERROR);
+  }
+
+  @Test
+  void anInterruptIsPutOffUntilTheCommitEnds() {
+    Thread.currentThread().interrupt();
+    assertFails(
+        () -> catalog.commit(_ -> Change.NONE.put("n", 1)),
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void aCheckpointThatGetsNoReplyIsNotTakenForDamaged() {
+    var store =
+        new InMemoryStore() {
+          @Override
+          public Optional<byte[]> get(String key) {
+            throw StoreException.unclear("timed out", null);
+          }
+        };
+    var log = new CatalogLog(store);
+    log.checkpoint(CatalogSnapshot.EMPTY.next(Change.NONE, UUID.randomUUID()));
+    assertFails(log::newestCheckpoint, SqlState.IO_ERROR);
   }
 }
