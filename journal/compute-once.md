@@ -50,3 +50,7 @@ The scratch table costs a few more small writes for each statement.
 - A reader took all the variables of what it held, so 39 self-joined `WITH` queries had 2^39 of them. The first trimming then dropped a column
   that only a subquery's value used, which a generated query found.
 - PostgreSQL is no oracle for `WHERE scale(x) = 1` above `PARTITION BY x`: it pushes the filter down and miscounts.
+- Views were missed at first. `SELECT ... FROM v WHERE a = (SELECT max(a) FROM v)`, with `a` an average of floats, found no row in 13 runs
+  of 20. A view is now bound once and read like a `WITH` query, unless it draws: two uses of a view of `gen_random_uuid()` must differ.
+  The same sum written out twice can still differ in its last digit (12 runs of 20). Only a sum that ignores order would cure that, and
+  its digits would not be PostgreSQL's.

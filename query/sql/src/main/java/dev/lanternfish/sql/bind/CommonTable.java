@@ -13,17 +13,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A query named by WITH. It is bound once, which reports its errors even if nothing reads it. */
+/**
+ * A query named by WITH, or a view. It is bound once, which reports its errors even if nothing
+ * reads it.
+ */
 final class CommonTable {
   private final Findings findings;
   private final int height;
   private @Nullable SharedQuery query;
 
-  private CommonTable(With.Item item, boolean recursive, Scope scope) {
-    this.findings = scope.findings();
-    this.height = findings.height(() -> query = bind(item, recursive, scope));
+  CommonTable(Findings findings, Supplier<Output> bind) {
+    this.findings = findings;
+    this.height = findings.height(() -> query = share(bind.get().computed()));
   }
 
   /** The scope with the clause's tables in it. */
@@ -41,9 +45,10 @@ final class CommonTable {
             SqlState.DUPLICATE_ALIAS,
             "WITH query name \"" + item.name() + "\" specified more than once");
       }
-      environment =
-          environment.with(
-              item.name(), new CommonTable(item, with.recursive(), outer.with(environment))::read);
+      Scope scope = outer.with(environment);
+      CommonTable table =
+          new CommonTable(outer.findings(), () -> bind(item, with.recursive(), scope));
+      environment = environment.with(item.name(), table::read);
     }
     return outer.with(environment);
   }
@@ -53,20 +58,24 @@ final class CommonTable {
         "reading a later WITH query, or reading one inside itself other than after its last UNION,");
   }
 
-  private static SharedQuery bind(With.Item item, boolean recursive, Scope scope) {
+  private static Output bind(With.Item item, boolean recursive, Scope scope) {
     Scope inside = scope.inner(Source.NONE, Clause.FROM);
-    Output rows =
-        (recursive ? Recursion.bind(item, inside) : Optional.<Output>empty())
-            .orElseGet(
-                () ->
-                    QueryBinder.typed(item.query(), inside)
-                        .renamed(item.name(), item.columnNames()))
-            .computed();
+    return (recursive ? Recursion.bind(item, inside) : Optional.<Output>empty())
+        .orElseGet(
+            () -> QueryBinder.typed(item.query(), inside).renamed(item.name(), item.columnNames()));
+  }
+
+  private static SharedQuery share(Output rows) {
     return new SharedQuery(
         rows.rel(), rows.values().stream().map(Variable.class::cast).toList(), List.of());
   }
 
-  private Output read() {
+  /** For a query that has no other reader. */
+  Output unshared() {
+    return Output.of(requireNonNull(query).rel(), query.columns());
+  }
+
+  Output read() {
     findings.reach(height);
     List<Variable> columns = requireNonNull(query).columns();
     List<Variable> variables = columns.stream().map(Variable::fresh).toList();

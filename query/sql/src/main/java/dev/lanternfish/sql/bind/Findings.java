@@ -21,12 +21,14 @@ final class Findings {
   private final Map<Term, Integer> samples = new HashMap<>();
 
   private final TimeLiterals timeLiterals = new TimeLiterals();
+  private final Views views = new Views();
   private boolean expandsArrays;
   private int depth;
   private int deepest;
   private long terms;
   private int sources;
   private int hiddenSources;
+  private int draws;
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
@@ -77,6 +79,19 @@ final class Findings {
 
   int hiddenSources() {
     return hiddenSources;
+  }
+
+  /** Notes a call of a volatile function, or of a model that takes a sample for each row. */
+  void noteDraw() {
+    draws++;
+  }
+
+  int draws() {
+    return draws;
+  }
+
+  Views views() {
+    return views;
   }
 
   void noteArrayExpansion() {

@@ -141,7 +141,7 @@ final class ModelCallBinder {
     if (model.reuseAnswers()) {
       return first;
     }
-
+    scope.findings().noteDraw();
     return new Term.ModelAnswer(
         function,
         model,

@@ -11,7 +11,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
-import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
@@ -49,7 +48,7 @@ final class TableBinder {
     Output output =
         switch (relation) {
           case Relation.Table stored -> scan(stored);
-          case Relation.View view -> expand(view, environment);
+          case Relation.View view -> environment.findings().views().read(view, environment);
         };
     if (environment.stored()
         && relation instanceof Relation.Table stored
@@ -144,20 +143,5 @@ final class TableBinder {
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
         variables);
-  }
-
-  private static Output expand(Relation.View view, Environment environment) {
-    Scope inside =
-        Scope.root(
-            environment.forStoredText(environment.catalog().insideView(view), Parameters.NONE));
-    int hiddenBefore = environment.findings().hiddenSources();
-    Output rows =
-        QueryBinder.typed(StatementParser.parseQuery(view.sql()), inside)
-            .renamed(view.name().name(), view.columnNames());
-    // The select list stands above, so that only the rows which the user keeps compute it.
-    return (environment.findings().hiddenSources() > hiddenBefore
-            ? rows.over(new Rel.Barrier(rows.rel()))
-            : rows)
-        .computed();
   }
 }

@@ -108,6 +108,9 @@ final class Typing {
 
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
+    if (signature.isVolatile()) {
+      findings.noteDraw();
+    }
     return new Term.Call(
         signature.name(),
         arguments(List.of(arguments), signature.parameters()),

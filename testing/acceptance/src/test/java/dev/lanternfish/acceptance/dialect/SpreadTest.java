@@ -90,6 +90,18 @@ class SpreadTest {
   }
 
   @Test
+  void allUsesOfAViewSeeTheSameRowsUnlessItDraws() throws Exception {
+    try (SideBySide both = connect("public")) {
+      for (String rows : UNSTEADY) {
+        both.setUp("CREATE VIEW r AS " + rows);
+        READERS.subList(0, 3).forEach(reader -> both.compare(reader, Scales.COMPARED));
+        both.setUp("DROP VIEW r");
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void writtenChangesAgree() throws Exception {
     try (SideBySide both = connect("changes")) {
       DialectTest.statements("spread/tables").forEach(both::setUp);
