@@ -153,4 +153,14 @@ class CommitRulesTest {
     other.insert(List.of(row(4L)));
     assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L), row(3L), row(4L));
   }
+
+  @Test
+  void onlyItsOwnJobReleasesAClaim() {
+    claim(Duration.ofDays(1), true);
+    one.catalog.commit(newest -> Claim.release("weekly", newest));
+    assertFails(() -> other.insert(List.of(row(2L))), SqlState.SERIALIZATION_FAILURE, "nightly");
+
+    one.catalog.commit(newest -> Claim.release("nightly", newest));
+    other.insert(List.of(row(2L)));
+  }
 }

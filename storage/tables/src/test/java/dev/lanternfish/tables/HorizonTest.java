@@ -50,4 +50,21 @@ class HorizonTest {
 
     assertThat(warehouse.collect(Instant.now().plus(Duration.ofDays(2)))).isEqualTo(files);
   }
+
+  @Test
+  void anotherJobsPinDoesNotKeepAVersion() {
+    CatalogSnapshot pinned =
+        catalog.commit(
+            _ -> Change.NONE.put(Retention.JOB_PINS + "job", new Retention.Pin(7, null)));
+    assertThat(Retention.isPinned(pinned, 7)).isTrue();
+    assertThat(Retention.isPinned(pinned, 6)).isFalse();
+  }
+
+  @Test
+  void aVacuumThatStillWaitsForAReaderStartsNoSweep() {
+    catalog.commit(newest -> Retention.vacuum(newest, "folder", 9));
+    CatalogSnapshot waiting = catalog.commit(newest -> Retention.advance(newest, 0, 5));
+    assertThat(Retention.horizon(waiting, "folder")).isEqualTo(5);
+    assertThat(Retention.advance(waiting, 0, 5).isEmpty()).isTrue();
+  }
 }

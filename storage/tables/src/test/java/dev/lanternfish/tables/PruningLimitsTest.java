@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.Times;
@@ -145,5 +146,47 @@ class PruningLimitsTest {
 
     assertThat(warehouse.read(new Scan(warehouse.table().source(), List.of(Scan.FILE_PATH), named)))
         .containsExactly(row(file));
+  }
+
+  @Test
+  void anInequalityOnTheHiddenColumnRulesOutNoOtherFile() {
+    warehouse.create("x", column("x", SqlType.BIGINT));
+    warehouse.insert(List.of(row(1L), row(2L)));
+    List<String> files = warehouse.table().files();
+    Expr others =
+        compare(
+            new Expr.ColumnRef(0, SqlType.TEXT),
+            "<>",
+            new Expr.Constant(SqlType.TEXT, files.getFirst()));
+
+    assertThat(
+            warehouse.read(new Scan(warehouse.table().source(), List.of(Scan.FILE_PATH), others)))
+        .contains(row(files.getLast()));
+  }
+
+  private List<List<Object>> readWhereCastEquals(SqlType stored, SqlType cast, Object value) {
+    Expr left = new Expr.Special(Expr.Form.CAST, List.of(new Expr.ColumnRef(0, stored)), cast);
+    return read(compare(left, "=", new Expr.Constant(cast, value)));
+  }
+
+  @Test
+  void aCastThatKeepsATextPrunesAndOneThatCutsItDoesNot() {
+    SqlType stored = SqlType.of(Kind.VARCHAR);
+    warehouse.create("x", column("x", stored));
+    warehouse.insert(List.of(row("n".repeat(70))));
+
+    assertThat(readWhereCastEquals(stored, SqlType.TEXT, "other")).isEmpty();
+    assertThat(readWhereCastEquals(stored, SqlType.of(Kind.NAME), "n".repeat(63))).hasSize(1);
+  }
+
+  @Test
+  void aBucketRulesOutAFileThatItsBoundsDoNot() {
+    warehouse.create("bucket(x, 4)", column("x", SqlType.BIGINT));
+    warehouse.insert(LongStream.range(0, 100).mapToObj(Warehouse::row).toList());
+    Expr middle =
+        compare(new Expr.ColumnRef(0, SqlType.BIGINT), "=", new Expr.Constant(SqlType.BIGINT, 50L));
+
+    assertThat(warehouse.storage.splits(scanAll(warehouse.table().source(), middle))).hasSize(1);
+    assertThat(read(middle)).contains(row(50L)).hasSizeLessThan(50);
   }
 }

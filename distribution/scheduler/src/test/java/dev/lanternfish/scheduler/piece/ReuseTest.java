@@ -12,6 +12,8 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Filter;
@@ -29,6 +31,9 @@ import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.WrittenFile;
+import io.airlift.slice.Slices;
+import io.trino.spi.Page;
 import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -203,5 +208,18 @@ class ReuseTest {
     assertThat(open(0).pieces("stage")).isEmpty();
     store.delete(segments.getFirst());
     assertThat(open(0).pieces("stage")).isEmpty();
+  }
+
+  @Test
+  void aPieceNamesTheFilesThatItWrote() {
+    var file = new WrittenFile(7, Slices.utf8Slice("a.parquet"));
+    Page page =
+        Values.page(
+            List.of(SqlType.BIGINT, SqlType.BYTEA),
+            List.of(List.of(7L, Slices.utf8Slice("a.parquet"))));
+    List<byte[]> pages = List.of(PageCodec.encode(page).getBytes());
+    var piece = new Piece("stage", List.of(1L), 0, List.of(), pages, List.of(), 7, 0, Map.of());
+
+    assertThat(piece.carriedOver().writtenFiles()).containsExactly(file);
   }
 }

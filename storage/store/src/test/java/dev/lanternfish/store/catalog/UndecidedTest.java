@@ -13,7 +13,7 @@ import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** A store that stops answering in the middle of a commit. */
+/** Replies from the store that come late or never. */
 class UndecidedTest {
   private final Catalog catalog =
       new Catalog(
@@ -73,5 +73,18 @@ class UndecidedTest {
     var log = new CatalogLog(store);
     log.checkpoint(CatalogSnapshot.EMPTY.next(Change.NONE, UUID.randomUUID()));
     assertFails(log::newestCheckpoint, SqlState.IO_ERROR);
+  }
+
+  @Test
+  void aConfirmationThatComesLateDoesNotTakeTheCacheBack() {
+    var store = new InMemoryStore();
+    var writer = new Catalog(store);
+    CatalogSnapshot first = writer.commit(_ -> Change.NONE.put("n", 1));
+    CatalogSnapshot second = writer.commit(_ -> Change.NONE.put("n", 2));
+    var reader = new LogReader(store, new CatalogLog(store));
+    reader.catchUp();
+
+    assertThat(reader.confirm(first)).isTrue();
+    assertThat(reader.cached().version()).isEqualTo(second.version());
   }
 }
