@@ -32,3 +32,10 @@ is always under it, so 300 of them would each have grown to every worker.
 Cutting a row group into ranges of rows makes each worker read it from its start, which is quadratic, and a compressed CSV
 file cannot be cut at all. So the planner spreads the rows through an exchange when one split holds more than one and a half
 workers' shares. In a job that exchange is staged, which also bounds a piece.
+
+## One user's cursors
+
+The reserves left large statements unprotected: 45 idle sorted cursors of one analyst queued every large join, an administrator's
+too. A cap on the number of cursors would not suit nodes of every size, so one user's cursors get three quarters of each limit.
+The analyst then opened 33, and another's join of 4 million rows ran beside them in 6.8 s. Two users together can still fill the pool,
+until the idle timeout ends their sessions.

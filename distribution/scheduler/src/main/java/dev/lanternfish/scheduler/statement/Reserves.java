@@ -25,7 +25,7 @@ final class Reserves {
       return Reserve.JOB;
     }
     if (!isSmall(statement)) {
-      return Reserve.NONE;
+      return statement.isPaced() ? Reserve.CURSOR : Reserve.NONE;
     }
     return submitter.isAdministrator() ? Reserve.ADMINISTRATOR : Reserve.SMALL;
   }

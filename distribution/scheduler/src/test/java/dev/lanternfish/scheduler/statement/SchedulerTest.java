@@ -335,7 +335,7 @@ class SchedulerTest {
   @Test
   void statementsQueueForMemoryAndCanBeCancelledThere() {
     TestNode worker = addWorker();
-    try (TaskMemory other = worker.memory.account("other", false, Reserve.SMALL)) {
+    try (TaskMemory other = worker.memory.account("other", "ana", false, Reserve.SMALL)) {
       other.tryAdmit(worker.memory.capacity());
       Execution first = start(numbers, root -> root);
       Execution second = start(numbers, root -> root);

@@ -25,12 +25,18 @@ public final class MemoryPool {
   /** Their growth stops here, so that one job cannot keep out the analysts' calls. */
   private static final double CALLING_GROWTH_SHARE = 0.4;
 
+  /** One user's cursors are admitted up to this part of a limit, and grow like one statement. */
+  private static final double CURSORS_PART = 0.75;
+
   private static final Duration LATELY = Duration.ofSeconds(5);
 
-  record Holder(String statement, boolean calling, Reserve reserve) {}
+  record Holder(String statement, String user, boolean calling, Reserve reserve) {}
+
+  private record Cursors(String user, boolean calling) {}
 
   private final long capacity;
   private final Map<String, Long> bytesByStatement = new HashMap<>();
+  private final Map<Cursors, Long> bytesByCursors = new HashMap<>();
   private final SpillSpace disk = new SpillSpace();
   private long usedBytes;
   private long callingBytes;
@@ -47,12 +53,12 @@ public final class MemoryPool {
    *
    * @param calling whether the task's statement calls models
    */
-  public TaskMemory account(String statement, boolean calling, Reserve reserve) {
-    return account(new Holder(statement, calling, reserve));
+  public TaskMemory account(String statement, String user, boolean calling, Reserve reserve) {
+    return account(new Holder(statement, user, calling, reserve));
   }
 
   public TaskMemory account(String statement, boolean calling) {
-    return account(statement, calling, Reserve.NONE);
+    return account(statement, "", calling, Reserve.NONE);
   }
 
   TaskMemory account(Holder holder) {
@@ -80,11 +86,30 @@ public final class MemoryPool {
     return fitsReserve(holder.reserve, bytes)
         || (usedBytes + bytes <= capacity * GROWTH_SHARE
             && usedBytes(holder.statement) + bytes <= capacity * STATEMENT_SHARE
+            && (holder.reserve != Reserve.CURSOR
+                || cursorBytes(holder.user) + bytes <= capacity * STATEMENT_SHARE)
             && (!holder.calling || callingBytes + bytes <= capacity * CALLING_GROWTH_SHARE));
   }
 
+  private long cursorBytes(String user) {
+    return cursorBytes(user, true) + cursorBytes(user, false);
+  }
+
+  private long cursorBytes(String user, boolean calling) {
+    return bytesByCursors.getOrDefault(new Cursors(user, calling), 0L);
+  }
+
+  /** A user's only cursor is limited like any statement. */
+  private boolean fitsCursors(Holder holder, long bytes) {
+    long held = cursorBytes(holder.user);
+    double most = capacity * CURSORS_PART;
+    return held <= usedBytes(holder.statement)
+        || (held + bytes <= most
+            && (!holder.calling || cursorBytes(holder.user, true) + bytes <= most * CALLING_SHARE));
+  }
+
   private boolean fitsReserve(Reserve reserve, long bytes) {
-    return reserve != Reserve.NONE
+    return reserve.share > 0
         && bytesByReserve[reserve.ordinal()] + bytes <= capacity * reserve.share;
   }
 
@@ -96,13 +121,14 @@ public final class MemoryPool {
     long own = usedBytes(holder.statement);
     boolean fits =
         usedBytes + bytes <= capacity
+            && (holder.reserve != Reserve.CURSOR || fitsCursors(holder, bytes))
             && (!holder.calling || callingBytes + bytes <= capacity * CALLING_SHARE);
     // A job adds pieces for as long as it is let, so only its first is spared the limits.
     boolean alone =
         holder.reserve == Reserve.JOB
             ? bytesByReserve[Reserve.JOB.ordinal()] == 0
             : usedBytes <= own
-                || (holder.reserve != Reserve.NONE
+                || (holder.reserve.share > 0
                     && bytesByReserve[holder.reserve.ordinal()] <= own);
     if (!fits && !alone && !fitsReserve(holder.reserve, bytes)) {
       refusedNanos = System.nanoTime();
@@ -131,7 +157,13 @@ public final class MemoryPool {
     usedBytes += bytes;
     callingBytes += holder.calling ? bytes : 0;
     bytesByReserve[holder.reserve.ordinal()] += bytes;
-    bytesByStatement.merge(
-        holder.statement, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    count(bytesByStatement, holder.statement, bytes);
+    if (holder.reserve == Reserve.CURSOR) {
+      count(bytesByCursors, new Cursors(holder.user, holder.calling), bytes);
+    }
+  }
+
+  private static <K> void count(Map<K, Long> counts, K key, long bytes) {
+    counts.merge(key, bytes, (held, more) -> held + more == 0 ? null : held + more);
   }
 }

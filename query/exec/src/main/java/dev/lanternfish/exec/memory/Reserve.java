@@ -5,8 +5,10 @@ package dev.lanternfish.exec.memory;
  * Beyond it, they compete like the rest.
  */
 public enum Reserve {
-  /** Large queries, and cursors, which may lie idle. */
+  /** Large queries. */
   NONE(0),
+  /** Large cursors. They may lie idle, so those of one user never get the whole pool. */
+  CURSOR(0),
   SMALL(0.1),
   JOB(0.15),
   /** An administrator's small statements, which find and end the others. */

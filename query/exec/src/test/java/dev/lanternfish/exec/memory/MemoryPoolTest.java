@@ -10,6 +10,20 @@ class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(100 * MB);
 
   @Test
+  void oneUsersCursorsLeaveRoomForOthers() {
+    for (boolean calling : new boolean[] {false, true}) {
+      MemoryPool shared = new MemoryPool(1000);
+      int admitted = 0;
+      while (shared.account("c" + admitted, "ana", calling, Reserve.CURSOR).tryAdmit(50)) {
+        admitted++;
+      }
+      assertThat(admitted).isEqualTo(calling ? 9 : 15);
+      assertThat(shared.account("query", "ana", calling, Reserve.NONE).tryAdmit(50)).isTrue();
+      assertThat(shared.account("cursor", "bo", calling, Reserve.CURSOR).tryAdmit(50)).isTrue();
+    }
+  }
+
+  @Test
   void anAdmittedMinimumIsThereWhenThePoolIsFull() {
     TaskMemory small = pool.account("small", false);
     assertThat(small.tryAdmit(MB)).isTrue();
