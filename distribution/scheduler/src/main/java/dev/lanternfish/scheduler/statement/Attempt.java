@@ -57,7 +57,11 @@ final class Attempt {
     this.reserve = reserve;
     this.stages = stages;
     resultMemory =
-        statement.node.memory().account(statement.context.id(), statement.context.user(), statement.callsModels(), reserve);
+        statement
+            .node
+            .memory()
+            .account(
+                statement.context.id(), statement.context.user(), statement.callsModels(), reserve);
     result = new PageQueue(resultMemory.reserve(), RESULT_BYTES, 1);
     ties = new RootTies(statement.rows, result, statement.demand, statement.history);
   }

@@ -71,7 +71,11 @@ final class Task {
     TaskMemory memory =
         site.node()
             .memory()
-            .account(assignment.statement().id(), assignment.statement().user(), assignment.calling(), assignment.reserve());
+            .account(
+                assignment.statement().id(),
+                assignment.statement().user(),
+                assignment.calling(),
+                assignment.reserve());
     context = new TaskContext(assignment.statement(), memory, site.node().spillDirectory());
     edges = new TaskEdges(spec, site);
     piece = spec.piece() == null ? null : new PieceEdges(spec, spec.piece(), site, edges);

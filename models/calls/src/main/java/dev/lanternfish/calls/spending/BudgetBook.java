@@ -97,16 +97,23 @@ final class BudgetBook {
     }
     Amount total = sum(share -> share.claim().spent()).plus(lost).plus(next);
     if (total.calls() > budget.calls()) {
-      return "the statement would pass max_model_calls = " + budget.calls();
+      return passing("max_model_calls", BigDecimal.valueOf(budget.calls()));
     }
     if (total.tokens() > budget.tokens()) {
-      return "the statement would pass max_model_tokens = " + budget.tokens();
+      return passing("max_model_tokens", BigDecimal.valueOf(budget.tokens()));
     }
     if (total.cost() > budget.cost()) {
-      return "the statement would pass max_model_cost = "
-          + BigDecimal.valueOf(budget.cost()).stripTrailingZeros().toPlainString();
+      return passing("max_model_cost", BigDecimal.valueOf(budget.cost()));
     }
     return null;
+  }
+
+  /** A job's budget here is only what its earlier runs left, which nobody set. */
+  private String passing(String setting, BigDecimal value) {
+    return statement.job()
+        ? "the job would pass its %s, counting all its runs".formatted(setting)
+        : "the statement would pass %s = %s"
+            .formatted(setting, value.stripTrailingZeros().toPlainString());
   }
 
   private Amount sum(Function<Share, Amount> part) {

@@ -128,8 +128,7 @@ public final class MemoryPool {
         holder.reserve == Reserve.JOB
             ? bytesByReserve[Reserve.JOB.ordinal()] == 0
             : usedBytes <= own
-                || (holder.reserve.share > 0
-                    && bytesByReserve[holder.reserve.ordinal()] <= own);
+                || (holder.reserve.share > 0 && bytesByReserve[holder.reserve.ordinal()] <= own);
     if (!fits && !alone && !fitsReserve(holder.reserve, bytes)) {
       refusedNanos = System.nanoTime();
       return false;
