@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Timeout;
 /** A cancel must hold wherever it finds a statement, and not outlast the client's request. */
 @Timeout(60)
 class EarlyCancelTest {
-  private static final String INSERT = "INSERT INTO t VALUES (1)";
+  private static final String INSERT = "INSERT INTO t SELECT * FROM t";
 
   private Runnable duringRead = () -> {};
   private final InMemoryStore store =
