@@ -14,7 +14,7 @@ became part of the engine. The texts are BANKING77 (PolyAI) and MultiDoGO (Amazo
 
 The price is idle quota. In the reference job with a proxy, the gateway's seconds showed 3.5 s before the first call (a count
 and a scan, on new JVMs), about 3.5 s between the sample and the main pass (its stragglers, then training), and 4 s at the end (the
-last stragglers, then the audit and its own). That is why it takes about 50 s for 36 s of calls, and misses the goal of 45. Closing
+last stragglers, then the audit and its own). That is why it takes 47 to 50 s for 36 s of calls, and misses the goal of 45. Closing
 the gap means running the summaries in a pass of their own during training, which was not built.
 
 ## Training: a library, or thirty lines
@@ -58,6 +58,9 @@ still sees a model that changed meanwhile. It would not see a worker that applie
 those answers are reused.
 
 The pilot became a test on the first 1,000 answers of the sample. Stopping before the rest saves no call, since they are all reused.
+
+The audit then exposed a fault in hedging. Four runs of five took 84 to 89 s, and in the three whose seconds we kept, the last 39 s were one straggler of the audit. In so short a burst the early hedges lose,
+and the rule against losing then seems to have refused all others. Once old stragglers had an allowance of their own, nine runs of nine were free of it.
 
 ## A test that could not fail
 
