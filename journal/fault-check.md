@@ -89,6 +89,41 @@ The check starts itself again in a namespace of its own, and refuses to configur
 
 ## Runs
 
+### After the rebuild
+
+Every run since the call path, the answer store, the keeper's hold and jobs were rebuilt is listed. Each had 4 workers and 3 coordinators, on one
+machine of 32 cores that other work kept busy, with a load of 15 to 150. The last four are of the finished code, at 38fa56b2 and 1a16a640.
+
+| seed | options | faults | requests | busiest second | jobs | users revoked | clients vanished | violations |
+|---|---|---|---|---|---|---|---|---|
+| 7001 | the check before it was widened | 15 | 257,461 | 1,992 of 2,000 | | | | 0 |
+| 7002 | `--network --minio` | 26 | 582,667 | 1,992 | 16 | 24 | 10 | 2, the check's own |
+| 7003 | `--http 2 --round-trip 80ms` | 7 | 162,493 | 1,992 | 6 | 11 | | 1, the check's own |
+| 7004 | `--http 2 --round-trip 80ms` | 11 | 99,614 | 996 of 1,000 | 8 | 13 | | 0 |
+| 7005 | `--http 2 --network --minio` | 10 | 180,766 | 996 of 1,000 | 13 | 13 | 5 | 0 |
+| 7006 | `--http 2 --round-trip 80ms --network` | 22 | 635,802 | 2,992 of 3,000 | 11 | 22 | 6 | 0 |
+| 7101 | `--network --minio` | 26 | 567,840 | 1,992 of 2,000 | 16 | 24 | 9 | 0 |
+| 7102 | `--http 2 --round-trip 80ms --network` | 22 | 432,192 | 1,992 | 12 | 22 | 7 | 0 |
+| 7103 | | 16 | 307,696 | 1,992 | 12 | 17 | | 0 |
+| 7104 | | 16 | 228,969 | 1,992 | 7 | 15 | | 0 |
+
+A revoked user's last request came at most 1.8 s later, and a vanished client's 24.8 s. No job bought over 798 answers again. Interactive
+statements gave up on the gateway only when it failed every request.
+
+The three violations were a mistake in the workload: the join job grouped by `id * 3`, which overflows on the ids of late rows. It now groups by
+`-id`. Seeds 7002 and 7003 had also been started once before and stopped without a verdict, since the check kept trying to drop a user who held a
+grant, which is refused as in PostgreSQL.
+
+To see the new clients catch a real defect, one run (seed 7007) had the periodic revocation check and the detection of silent clients slowed to a
+minute or more. It reported all five revoked users and the one vanished client.
+
+Seen, though no promise is broken:
+
+- While the whole store is paused, the watcher gets no answer from `system.jobs`, so a job's reason cannot be read then.
+- Writes failed with 58030 in one run of the three that restarted MinIO's nodes: 13 on `SlowDownWrite`. None became visible.
+- On MinIO, a read of the ledger's many small files took up to 12 s late in a run, and up to 53 s around restarts of all nodes.
+- One job's `progress` was 0.69 with 139,614 of its 400,000 rows done. The cause was not found.
+
 ### Before the rebuild
 
 At commit ce961d0, each run of the check had 4 workers, 3 coordinators and a quota of 2,000
@@ -199,6 +234,9 @@ calls were counted came near enough to a fault to have this excuse.
   no client can tell that an answer has reached the store.
 - Under a fault it cannot tell the retry of a lost reply from a replay that buys a delivered answer again.
 - A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
+- Its jobs have 8 s of the quota to do, so it cannot show that a failure's cost stays flat in a long job, nor does it count repeated scans.
+  `DurableJobsTest` covers pieces.
+- On one machine it cuts no power and steps no clock. Those faults were last inflicted before the rebuild.
 - The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
   record.
 
