@@ -77,7 +77,7 @@ public final class Spool implements AutoCloseable {
           done += count;
         }
       } catch (IOException e) {
-        throw failure(e);
+        throw SqlException.spillFailed(e);
       }
       return value;
     }
@@ -109,7 +109,7 @@ public final class Spool implements AutoCloseable {
       segment.entries++;
       return entry;
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
   }
 
@@ -143,14 +143,8 @@ public final class Spool implements AutoCloseable {
     try {
       segment.file.close();
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
-  }
-
-  private static SqlException failure(IOException e) {
-    boolean full = String.valueOf(e.getMessage()).contains("No space left");
-    return new SqlException(
-        full ? SqlState.DISK_FULL : SqlState.IO_ERROR, "could not spill to disk: " + e, e);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.lanternfish.core;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A failure as a client sees it: a SQLSTATE and a message that names the cause. */
@@ -18,6 +19,13 @@ public class SqlException extends RuntimeException {
 
   public static SqlException unsupported(String feature) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  /** A failure to keep a statement's rows on the node's own disk. */
+  public static SqlException spillFailed(IOException e) {
+    boolean full = String.valueOf(e.getMessage()).contains("No space left");
+    return new SqlException(
+        full ? SqlState.DISK_FULL : SqlState.IO_ERROR, "could not spill to disk: " + e, e);
   }
 
   /** The first SqlException or lack of memory among the causes, or else an internal error. */

@@ -34,14 +34,6 @@ public final class Functions {
     return Builtins.LIBRARY.resolve(name, argumentTypes).signature();
   }
 
-  /** Whether a window function goes by its rows' positions alone, whatever their ties and frame. */
-  public static boolean goesByPosition(String name) {
-    return switch (name) {
-      case "row_number", "ntile", "lag", "lead" -> true;
-      default -> false;
-    };
-  }
-
   /** Every function and operator that can be called. */
   public static List<Declaration> declarations() {
     return Builtins.LIBRARY.declarations();

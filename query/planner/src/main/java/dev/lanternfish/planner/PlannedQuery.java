@@ -59,10 +59,6 @@ public final class PlannedQuery {
     return plan.estimatedCalls();
   }
 
-  public double estimatedCost() {
-    return sites.stream().mapToDouble(SiteEstimate::cost).sum();
-  }
-
   public List<String> explain() {
     return Stream.concat(text.lines(List.of()).stream(), report.get().estimated().stream())
         .toList();

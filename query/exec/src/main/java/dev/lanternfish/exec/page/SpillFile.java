@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.memory.TaskMemory;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -47,7 +46,7 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
       return new SpillFile(
           FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE), directory, account);
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
   }
 
@@ -62,7 +61,7 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
       }
       bytes = channel.position();
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
   }
 
@@ -100,19 +99,13 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
         done += count;
       }
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
     return into;
   }
 
   private static int transfer(int remaining) {
     return Math.min(remaining, TRANSFER_BYTES);
-  }
-
-  private static SqlException failure(IOException e) {
-    boolean full = String.valueOf(e.getMessage()).contains("No space left");
-    return new SqlException(
-        full ? SqlState.DISK_FULL : SqlState.IO_ERROR, "could not spill to disk: " + e, e);
   }
 
   /** Frees the disk space. It may be called more than once. */
@@ -123,7 +116,7 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw failure(e);
+      throw SqlException.spillFailed(e);
     }
   }
 }
