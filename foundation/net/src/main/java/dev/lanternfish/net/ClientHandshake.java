@@ -1,8 +1,6 @@
 package dev.lanternfish.net;
 
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Handshake.Challenge;
 import dev.lanternfish.net.Handshake.Hello;
 import dev.lanternfish.net.Handshake.Outcome;
@@ -13,15 +11,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import java.security.MessageDigest;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** The connecting end of a {@link Handshake}. */
 final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   private final Security security;
   private final Connection connection;
   private final byte[] hello;
-  private byte[] expectedProof = new byte[0];
+  private @Nullable Trust trust;
 
   ClientHandshake(Security security, Peer self, Connection connection) {
     this.security = security;
@@ -50,25 +48,20 @@ final class ClientHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws SSLException {
     Channel channel = context.channel();
-    if (expectedProof.length == 0) {
+    if (trust == null) {
       byte[] nonce = Handshake.read(frame, Challenge.class).nonce();
-      expectedProof = security.proof(channel, Side.SERVER, nonce, hello);
-      var response = new Response(hello, security.proof(channel, Side.CLIENT, nonce, hello));
+      trust = security.trust(channel, Side.CLIENT, nonce, hello);
+      var response = new Response(hello, trust.prove());
       channel.writeAndFlush(Handshake.frame(channel, response));
       return;
     }
     Verdict verdict = Handshake.read(frame, Verdict.class);
     if (verdict.outcome() == Outcome.RESTARTED) {
       connection.lose("it has restarted");
-    } else if (MessageDigest.isEqual(expectedProof, verdict.proof())) {
-      connection.open(context);
+    } else if (verdict.proofs() != null && trust.accept(verdict.proofs())) {
+      connection.open(context, trust);
     } else {
-      connection.fail(
-          new SqlException(
-              SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-              "node %s has a different cluster secret: LANTERNFISH_SECRET must be the same on all"
-                      .formatted(connection.peer())
-                  + " nodes"));
+      connection.fail(Trust.broken(connection.peer()));
     }
   }
 

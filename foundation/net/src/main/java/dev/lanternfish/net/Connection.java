@@ -1,5 +1,7 @@
 package dev.lanternfish.net;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +52,9 @@ final class Connection implements Link {
 
   // Used only on the network thread.
   private @Nullable Channel channel;
-  private boolean open;
+
+  /** Null until the connection is open. */
+  private @Nullable Trust trust;
 
   /** Whether a large message is going out a piece at a time, which the others must wait for. */
   private boolean inPieces;
@@ -86,11 +90,23 @@ final class Connection implements Link {
   }
 
   /** Replaces the handshake's handler, and sends what has waited. */
-  void open(ChannelHandlerContext handshake) {
+  void open(ChannelHandlerContext handshake, Trust established) {
     handshake.pipeline().replace(handshake.handler(), null, new Inbound());
     Handshake.allowMessages(handshake.channel());
-    open = true;
-    drain();
+    trust = established;
+    checkTrust();
+  }
+
+  void secretsChanged() {
+    onThread(this::checkTrust);
+  }
+
+  private void checkTrust() {
+    if (trust != null && !trust.holds()) {
+      fail(Trust.broken(peer));
+    } else {
+      drain();
+    }
   }
 
   void lose(String reason) {
@@ -170,7 +186,10 @@ final class Connection implements Link {
       for (ByteBuf message; (message = queue.poll()) != null; ) {
         message.release();
       }
-    } else if (open && channel != null && !inPieces) {
+    } else if (trust != null && channel != null && !inPieces) {
+      if (trust.isOutdated()) {
+        channel.write(Handshake.proofsFrame(channel, trust.prove()));
+      }
       writeQueued(channel);
     }
   }
@@ -263,11 +282,15 @@ final class Connection implements Link {
     receiver.onClosed(this);
   }
 
-  final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+  final class Inbound extends SimpleChannelInboundHandler<Object> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-      if (!closing) {
-        receiver.onMessage(Connection.this, message);
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+      if (message instanceof Trust.Proofs proofs) {
+        if (!requireNonNull(trust).accept(proofs)) {
+          fail(Trust.broken(peer));
+        }
+      } else if (!closing) {
+        receiver.onMessage(Connection.this, (ByteBuf) message);
       }
     }
 

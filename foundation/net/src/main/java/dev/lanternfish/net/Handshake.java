@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
  * How a connection starts. The client sends a preamble in the clear, and TLS begins if that says
  * so. Then come a {@link Challenge}, a {@link Response} and a {@link Verdict}. The client proves
  * the secret first, so a stranger who connects learns nothing to guess against. Every frame, then
- * and later, follows its length in four bytes.
+ * and later, follows its length in four bytes. A negative length marks fresh {@link Trust} proofs.
  */
 final class Handshake {
   /** "LF" and the protocol's version. The preamble is this and one byte of flags. */
-  static final int MAGIC = 0x4c_46_01;
+  static final int MAGIC = 0x4c_46_02;
 
   static final int PREAMBLE_BYTES = 4;
   static final int TLS_FLAG = 1;
   static final int CONTROL_FLAG = 2;
 
   private static final String FRAMES = "frames";
-  private static final int MAX_FRAME_BYTES = 4096;
+  static final int MAX_FRAME_BYTES = 4096;
   private static final int TIMEOUT_SECONDS = 20;
 
   record Challenge(byte[] nonce) {}
@@ -31,9 +31,9 @@ final class Handshake {
   /** Who calls whom, and for what. Sent as bytes inside the response, since proofs cover it. */
   record Hello(Peer from, long toIncarnation, Topic topic, byte[] nonce) {}
 
-  record Response(byte[] hello, byte[] proof) {}
+  record Response(byte[] hello, Trust.Proofs proofs) {}
 
-  record Verdict(Outcome outcome, byte @Nullable [] proof) {}
+  record Verdict(Outcome outcome, Trust.@Nullable Proofs proofs) {}
 
   enum Outcome {
     ACCEPTED,
@@ -67,6 +67,12 @@ final class Handshake {
   static ByteBuf frame(Channel channel, Object message) {
     byte[] json = Json.write(message);
     return channel.alloc().buffer().writeInt(json.length).writeBytes(json);
+  }
+
+  /** For a connection that is already open. */
+  static ByteBuf proofsFrame(Channel channel, Trust.Proofs proofs) {
+    ByteBuf frame = frame(channel, proofs);
+    return frame.setInt(0, -frame.getInt(0));
   }
 
   static <T> T read(ByteBuf frame, Class<T> type) {

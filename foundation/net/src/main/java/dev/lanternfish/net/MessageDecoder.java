@@ -33,8 +33,16 @@ final class MessageDecoder extends ByteToMessageDecoder {
       }
     } else if (in.readableBytes() >= Integer.BYTES) {
       int length = in.getInt(in.readerIndex());
-      checkState(length >= 0 && length <= Link.MAX_MESSAGE_BYTES, "a message of %s bytes", length);
-      if (length > PIECE_BYTES) {
+      checkState(
+          length >= -Handshake.MAX_FRAME_BYTES && length <= Link.MAX_MESSAGE_BYTES,
+          "a message of %s bytes",
+          length);
+      if (length < 0) {
+        if (in.readableBytes() >= Integer.BYTES - length) {
+          out.add(
+              Handshake.read(in.skipBytes(Integer.BYTES).readSlice(-length), Trust.Proofs.class));
+        }
+      } else if (length > PIECE_BYTES) {
         in.skipBytes(Integer.BYTES);
         large = Unpooled.compositeBuffer(Integer.MAX_VALUE);
         lacking = length;

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +28,19 @@ public final class RpcServer implements Rpc, AutoCloseable {
    * @param advertiseHost how others reach it; null for the address that it listens on, or for the
    *     machine's own if that is a wildcard
    * @param port 0 for any free one
+   * @param secrets a peer must know one of them
    */
   public record Config(
-      String name, String listenHost, @Nullable String advertiseHost, int port, String secret) {
+      String name,
+      String listenHost,
+      @Nullable String advertiseHost,
+      int port,
+      List<String> secrets) {
+    public Config(
+        String name, String listenHost, @Nullable String advertiseHost, int port, String secret) {
+      this(name, listenHost, advertiseHost, port, List.of(secret));
+    }
+
     @Override
     public String toString() {
       return name + " on " + listenHost + ":" + port;
@@ -60,7 +71,7 @@ public final class RpcServer implements Rpc, AutoCloseable {
     receivers.put(Requests.TOPIC, requests);
     threads.put(Topic.CONTROL, controlThread());
     try {
-      security = new Security(config.secret(), mayBePlain);
+      security = new Security(config.secrets(), mayBePlain);
       InetAddress address = InetAddress.getByName(config.listenHost());
       String host = advertisedHost(config, address);
       security.prepareFor(address);
@@ -77,6 +88,12 @@ public final class RpcServer implements Rpc, AutoCloseable {
       control.close();
       throw e;
     }
+  }
+
+  /** Links stay open, except to peers that know none of these. */
+  public void useSecrets(List<String> secrets) {
+    security.use(secrets);
+    connections.forEach(Connection::secretsChanged);
   }
 
   /** The thread that serves {@link Topic#CONTROL} and no other topic. */

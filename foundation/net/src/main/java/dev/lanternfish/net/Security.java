@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -43,19 +44,24 @@ final class Security {
     SERVER
   }
 
-  private final HashFunction hmac;
   private final Predicate<InetAddress> mayBePlain;
   private final Supplier<SslContext> clientTls = Suppliers.memoize(Security::clientContext);
   private final Supplier<SelfSigned> identity = Suppliers.memoize(SelfSigned::create);
   private final Supplier<SslContext> serverTls =
       Suppliers.memoize(() -> serverContext(identity.get()));
 
-  Security(String secret, Predicate<InetAddress> mayBePlain) {
-    if (secret.isEmpty()) {
+  private volatile List<HashFunction> secrets = List.of();
+
+  Security(List<String> secrets, Predicate<InetAddress> mayBePlain) {
+    this.mayBePlain = mayBePlain;
+    use(secrets);
+  }
+
+  void use(List<String> texts) {
+    if (texts.isEmpty() || texts.contains("")) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the cluster's secret is empty");
     }
-    this.hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
-    this.mayBePlain = mayBePlain;
+    secrets = texts.stream().map(text -> Hashing.hmacSha256(text.getBytes(UTF_8))).toList();
   }
 
   static byte[] nonce() {
@@ -84,14 +90,15 @@ final class Security {
     return tls;
   }
 
-  byte[] proof(Channel channel, Side side, byte[] serverNonce, byte[] hello) throws SSLException {
-    Hasher proof = hmac.newHasher().putString(side.name(), UTF_8);
-    proof.putInt(serverNonce.length).putBytes(serverNonce).putInt(hello.length).putBytes(hello);
+  /** For this side of one connection. */
+  Trust trust(Channel channel, Side side, byte[] serverNonce, byte[] hello) throws SSLException {
+    Hasher context = Hashing.sha256().newHasher();
+    context.putInt(serverNonce.length).putBytes(serverNonce).putInt(hello.length).putBytes(hello);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
-      proof.putBytes(serverKey(tls.engine()).getEncoded());
+      context.putBytes(serverKey(tls.engine()).getEncoded());
     }
-    return proof.hash().asBytes();
+    return new Trust(() -> secrets, side, context.hash().asBytes());
   }
 
   private PublicKey serverKey(SSLEngine engine) throws SSLException {

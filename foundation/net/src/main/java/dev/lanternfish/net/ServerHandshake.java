@@ -15,7 +15,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
-import java.security.MessageDigest;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
@@ -45,8 +44,8 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws SSLException {
     Channel channel = context.channel();
     Response response = Handshake.read(frame, Response.class);
-    byte[] expected = security.proof(channel, Side.CLIENT, nonce, response.hello());
-    if (!MessageDigest.isEqual(expected, response.proof())) {
+    Trust trust = security.trust(channel, Side.SERVER, nonce, response.hello());
+    if (!trust.accept(response.proofs())) {
       LOG.warn("Refused a node at {}: wrong cluster secret", channel.remoteAddress());
       refuse(channel, Outcome.WRONG_SECRET);
       return;
@@ -56,19 +55,18 @@ final class ServerHandshake extends SimpleChannelInboundHandler<ByteBuf> {
       refuse(channel, Outcome.RESTARTED);
       return;
     }
-    byte[] proof = security.proof(channel, Side.SERVER, nonce, response.hello());
     moveTo(
         server.threadFor(hello.topic(), channel.eventLoop()),
         channel,
-        () -> accept(context, hello, proof));
+        () -> accept(context, hello, trust));
   }
 
-  private void accept(ChannelHandlerContext context, Hello hello, byte[] proof) {
+  private void accept(ChannelHandlerContext context, Hello hello, Trust trust) {
     Channel channel = context.channel();
-    channel.writeAndFlush(Handshake.frame(channel, new Verdict(Outcome.ACCEPTED, proof)));
+    channel.writeAndFlush(Handshake.frame(channel, new Verdict(Outcome.ACCEPTED, trust.prove())));
     Connection connection = server.newConnection(hello.from(), hello.topic(), channel.eventLoop());
     connection.attach(channel);
-    connection.open(context);
+    connection.open(context, trust);
   }
 
   /** Only while the client waits for our next word, so that no message meets the move. */

@@ -78,6 +78,30 @@ class RpcServerTest {
     assertThat(error).hasMessageContaining("different cluster secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkOutlivesAChangeOfSecretUnlessItsPeerKnowsOnlyTheOldOne(boolean tls) {
+    RpcServer server = greeter(tls);
+    RpcServer asker = node("asker", "secret", tls);
+    RpcServer leaver = node("leaver", "secret", tls);
+    Link kept = asker.link(server.self(), Requests.TOPIC);
+    Link dropped = leaver.link(server.self(), Requests.TOPIC);
+    assertThat(leaver.call(server.self(), GREET, "x").join()).isEqualTo("x");
+
+    for (List<String> secrets : List.of(List.of("secret", "next"), List.of("next"))) {
+      for (RpcServer node : List.of(server, asker)) {
+        node.useSecrets(secrets);
+        assertThat(asker.call(server.self(), GREET, "x").join()).isEqualTo("x");
+      }
+      assertThat(node("new", "next", tls).call(server.self(), GREET, "x").join()).isEqualTo("x");
+    }
+
+    assertThat(kept.closed()).isNotDone();
+    dropped.closed().join();
+    assertThat(failure(leaver.call(server.self(), GREET, "x")))
+        .hasMessageContaining("different cluster secret");
+  }
+
   @Test
   void aHandlerWhoseThreadHasStoppedIsNoInternalError() {
     RpcServer server = node("server", "secret", false);

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Run one node. SIGTERM drains it first.",
-      "LANTERNFISH_SECRET holds the cluster's secret. A new cluster's administrator, admin, gets the password in LANTERNFISH_ADMIN_PASSWORD, or else the one that 'lanternfish admin-password' prints."
+      "LANTERNFISH_SECRET holds the cluster's secret, or LANTERNFISH_SECRET_FILE names a file with it. That file and the certificate are read again when they change. A new cluster's administrator, admin, gets the password in LANTERNFISH_ADMIN_PASSWORD, or else the one that 'lanternfish admin-password' prints."
     })
 final class NodeCommand extends ServerCommand {
   @Option(names = "--role", required = true, description = "coordinator or worker.")
@@ -78,7 +78,7 @@ final class NodeCommand extends ServerCommand {
       description = "A PEM certificate chain for clients. By default a self-signed one is made.")
   @Nullable Path tlsCert;
 
-  @Option(names = "--tls-key", description = "Its unencrypted PKCS #8 key.")
+  @Option(names = "--tls-key", description = "Its unencrypted PEM key.")
   @Nullable Path tlsKey;
 
   @Option(names = "--run-file", hidden = true)

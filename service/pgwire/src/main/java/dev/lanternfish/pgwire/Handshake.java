@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
 /** Takes a new connection through TLS, the start-up message and the password check. */
@@ -34,12 +33,12 @@ final class Handshake {
       String user, String database, Map<String, String> settings, DataInputStream in, Outbox out) {}
 
   private final Backend backend;
-  private final SSLContext tls;
+  private final ServerTls tls;
   private Socket socket;
   private DataInputStream in;
   private Outbox out;
 
-  Handshake(Socket socket, SSLContext tls, Backend backend) throws IOException {
+  Handshake(Socket socket, ServerTls tls, Backend backend) throws IOException {
     this.backend = backend;
     this.tls = tls;
     use(socket);
@@ -80,7 +79,7 @@ final class Handshake {
 
   private void startTls() throws IOException {
     socket.getOutputStream().write('S');
-    use(tls.getSocketFactory().createSocket(socket, null, true));
+    use(tls.context().getSocketFactory().createSocket(socket, null, true));
   }
 
   private Login logIn(int version, Message startup) throws IOException {
@@ -135,12 +134,11 @@ final class Handshake {
 
   private void exchangeScram(String user, String address, ScramVerifier verifier)
       throws IOException {
-    sendAuthentication(SASL, ScramExchange.NAME + "\0\0");
+    byte[] binding = socket instanceof SSLSocket ? tls.channelBinding().orElse(null) : null;
+    sendAuthentication(SASL, String.join("\0", ScramExchange.mechanisms(binding)) + "\0\0");
     Message initial = awaitPasswordMessage();
-    if (!initial.string().equals(ScramExchange.NAME)) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unknown SASL mechanism");
-    }
-    var scram = new ScramExchange(verifier, initial.text(initial.integer()));
+    var scram =
+        new ScramExchange(verifier, binding, initial.string(), initial.text(initial.integer()));
     sendAuthentication(SASL_CONTINUE, scram.serverFirst());
     Message proof = awaitPasswordMessage();
     Optional<String> serverFinal = scram.serverFinal(proof.text(proof.body().remaining()));

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,18 +33,18 @@ public final class PgServer implements AutoCloseable {
   private static final int SPARE_SOCKETS = 500;
 
   private final ServerSocket listener;
-  private final SSLContext tls;
+  private final Supplier<ServerTls> tls;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final MessageMemory memory =
       new MessageMemory(Runtime.getRuntime().maxMemory() / 3, Duration.ofMinutes(1));
   private final Semaphore sessions = new Semaphore(MAX_CONNECTIONS);
 
   /** Takes the port. Clients wait until {@link #serve} is called. */
-  public PgServer(InetSocketAddress address, SSLContext tls) {
+  public PgServer(InetSocketAddress address, Supplier<ServerTls> tls) {
     this(listen(address), tls);
   }
 
-  PgServer(ServerSocket listener, SSLContext tls) {
+  PgServer(ServerSocket listener, Supplier<ServerTls> tls) {
     this.listener = listener;
     this.tls = tls;
     Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
@@ -123,7 +123,7 @@ public final class PgServer implements AutoCloseable {
                   closeQuietly(socket);
                 }
               });
-      Optional<Handshake.Login> login = new Handshake(socket, tls, backend).run();
+      Optional<Handshake.Login> login = new Handshake(socket, tls.get(), backend).run();
       loggedIn.complete(true);
       if (login.isPresent()) {
         admit(login.get(), socket, backend);

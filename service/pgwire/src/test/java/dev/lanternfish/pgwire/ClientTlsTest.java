@@ -13,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
-import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,8 +48,8 @@ class ClientTlsTest {
     }
   }
 
-  private void query(SSLContext tls, String options) throws IOException, SQLException {
-    try (var server = new PgServer(new RemoteListener(), tls)) {
+  private void query(ServerTls tls, String options) throws IOException, SQLException {
+    try (var server = new PgServer(new RemoteListener(), () -> tls)) {
       server.serve(backend);
       String url = "jdbc:postgresql://127.0.0.1:" + server.port() + "/db?" + options;
       try (var connection = DriverManager.getConnection(url, "ana", FakeBackend.PASSWORD);
@@ -58,11 +59,9 @@ class ClientTlsTest {
     }
   }
 
-  private Path pem(String file, String label, byte[] content) throws IOException {
-    return Files.writeString(
-        directory.resolve(file),
-        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
-            .formatted(label, Base64.getMimeEncoder().encodeToString(content)));
+  private static String pem(String label, byte[] content) {
+    return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+        .formatted(label, Base64.getMimeEncoder().encodeToString(content));
   }
 
   @Test
@@ -74,7 +73,14 @@ class ClientTlsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "sslmode=allow", "sslmode=require"})
+  @ValueSource(
+      strings = {
+        "",
+        "sslmode=allow",
+        "sslmode=require",
+        "channelBinding=require",
+        "channelBinding=disable"
+      })
   void aRemoteClientNeedsNoSetUp(String options) throws Exception {
     query(ServerTls.selfSigned(), options);
     assertThat(backend.events).contains("NOTICE");
@@ -83,16 +89,39 @@ class ClientTlsTest {
   @Test
   void aClientCanVerifyTheOperatorsCertificate() throws Exception {
     SelfSigned identity = SelfSigned.create();
-    Path certificate = pem("server.crt", "CERTIFICATE", identity.certificate().getEncoded());
-    Path key = pem("server.key", "PRIVATE KEY", identity.key().getEncoded());
-    String verifying = "sslmode=verify-ca&sslrootcert=" + certificate;
+    String certificate = pem("CERTIFICATE", identity.certificate().getEncoded());
+    String key = pem("PRIVATE KEY", identity.key().getEncoded());
+    String verifying =
+        "sslmode=verify-ca&sslrootcert="
+            + Files.writeString(directory.resolve("ca.crt"), certificate);
 
     assertThatThrownBy(() -> query(ServerTls.selfSigned(), verifying)).hasMessageContaining("SSL");
     assertThat(backend.events).isEmpty();
-    query(ServerTls.fromPem(certificate, key), verifying);
+    query(ServerTls.fromPem(certificate, key, Instant.now()), verifying);
     assertThat(backend.events).contains("NOTICE");
-    assertThatThrownBy(() -> ServerTls.fromPem(key, certificate))
+    assertThatThrownBy(() -> ServerTls.fromPem(key, certificate, Instant.now()))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining("cannot use the TLS certificate");
+  }
+
+  @Test
+  void aCertificateOutOfItsTimeOrWithAnotherKeyIsRefused() throws Exception {
+    SelfSigned identity = SelfSigned.create();
+    String certificate = pem("CERTIFICATE", identity.certificate().getEncoded());
+    String key = pem("PRIVATE KEY", identity.key().getEncoded());
+    String otherKey = pem("PRIVATE KEY", SelfSigned.create().key().getEncoded());
+    Instant now = Instant.now();
+    Instant end = ServerTls.fromPem(certificate, key, now).expiresAt();
+
+    assertThatThrownBy(() -> ServerTls.fromPem(certificate, key, end.plusSeconds(1)))
+        .hasMessageContaining("expired at " + end);
+    assertThatThrownBy(() -> ServerTls.fromPem(certificate, key, now.minus(Duration.ofDays(2))))
+        .hasMessageContaining("not valid before");
+    assertThatThrownBy(() -> ServerTls.fromPem(certificate, otherKey, now))
+        .hasMessageContaining("does not belong");
+    for (int length = 0; length < certificate.indexOf("-----END"); length += 7) {
+      String cut = certificate.substring(0, length);
+      assertThatThrownBy(() -> ServerTls.fromPem(cut, key, now)).isInstanceOf(SqlException.class);
+    }
   }
 }

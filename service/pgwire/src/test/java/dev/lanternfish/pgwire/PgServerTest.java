@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -23,7 +24,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ import org.postgresql.core.QueryExecutorBase;
 
 @Timeout(60)
 class PgServerTest {
-  private static final SSLContext TLS = ServerTls.selfSigned();
+  private static final Supplier<ServerTls> TLS = Suppliers.ofInstance(ServerTls.selfSigned());
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final FakeBackend backend = new FakeBackend();

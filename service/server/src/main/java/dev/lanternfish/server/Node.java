@@ -35,8 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +69,11 @@ public final class Node implements AutoCloseable {
   private Node(NodeConfig config) throws IOException {
     // Ports come first, so that a taken one changes nothing.
     NodeConfig.Addresses addresses = config.addresses();
-    SSLContext tls = config.role() == Member.Role.COORDINATOR ? tls(config.certificate()) : null;
+    Rotation rotation = own(new Rotation(config.secrets()));
+    Supplier<ServerTls> tls =
+        config.role() == Member.Role.COORDINATOR
+            ? rotation.certificate(config.certificate())
+            : null;
     PgServer sql =
         tls == null
             ? null
@@ -89,7 +91,8 @@ public final class Node implements AutoCloseable {
                     addresses.listenHost(),
                     addresses.advertiseHost(),
                     addresses.port(),
-                    config.secrets().clusterSecret())));
+                    config.secrets().clusterSecrets().get())));
+    rotation.keepSecretsOf(rpc);
 
     Thread.ofPlatform().name("rehearsal").daemon().start(Rehearsal::run);
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
@@ -139,6 +142,7 @@ public final class Node implements AutoCloseable {
           own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
       join();
       coordinator.start(config.secrets().adminPassword());
+      rotation.keepAdminPasswordIn(catalog);
       own(sql).serve(coordinator);
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
@@ -193,12 +197,6 @@ public final class Node implements AutoCloseable {
           }
         });
     return service;
-  }
-
-  private static SSLContext tls(NodeConfig.@Nullable Certificate certificate) {
-    return certificate == null
-        ? ServerTls.selfSigned()
-        : ServerTls.fromPem(certificate.chain(), certificate.key());
   }
 
   private static Load load(CallService calls, MemoryPool memory) {

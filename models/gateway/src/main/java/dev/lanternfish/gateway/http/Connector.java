@@ -49,6 +49,7 @@ final class Connector {
   private final @Nullable ForwardProxy proxy;
   private final Addresses addresses;
   private @Nullable SslContext tls;
+  private long caFileChangedAt;
   private @Nullable Unusable badProxy;
 
   /** A fault in this node's set-up, which waiting does not cure. */
@@ -110,7 +111,9 @@ final class Connector {
       if (badProxy != null) {
         throw badProxy;
       }
-      tls = secure && tls == null ? tls(gateway) : tls;
+      if (secure) {
+        refreshTls();
+      }
     } catch (Unusable e) {
       return loop.newFailedFuture(e);
     }
@@ -218,6 +221,21 @@ final class Connector {
       connected.trySuccess(Http1Connection.install(channel, pool));
     }
     channel.pipeline().remove(Quiet.class);
+  }
+
+  /** While the file of authorities is being replaced, the last ones are trusted. */
+  private void refreshTls() throws Unusable {
+    long changedAt = gateway.caFile() == null ? 0 : new File(gateway.caFile()).lastModified();
+    if (tls == null || changedAt != caFileChangedAt) {
+      try {
+        tls = tls(gateway);
+        caFileChangedAt = changedAt;
+      } catch (Unusable e) {
+        if (tls == null) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static SslContext tls(Gateway gateway) throws Unusable {

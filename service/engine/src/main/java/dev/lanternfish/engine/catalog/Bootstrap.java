@@ -5,8 +5,10 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.store.catalog.Catalog;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The entries that a new cluster starts with. */
 public final class Bootstrap {
@@ -21,8 +23,10 @@ public final class Bootstrap {
 
   /**
    * @param secret known to every coordinator and to no client
+   * @param derivedSalt names the administrator's verifier, if that is of a password derived from a
+   *     cluster secret
    */
-  record Installation(int format, String secret) {}
+  record Installation(int format, String secret, @Nullable String derivedSalt) {}
 
   private Bootstrap() {}
 
@@ -55,6 +59,39 @@ public final class Bootstrap {
     store.commit(reset::changeOf);
   }
 
+  /**
+   * If the administrator's password was derived from a cluster secret that has since been
+   * withdrawn, replaces it.
+   *
+   * @param derived the passwords that follow from today's secrets
+   */
+  public static void retireDerivedPassword(
+      Catalog store, List<String> derived, String replacement) {
+    Edit retire =
+        catalog -> {
+          Installation was = catalog.require(INSTALLATION, NAME);
+          RoleEntry role = catalog.get(Keyspace.ROLES, ADMINISTRATOR).orElse(null);
+          if (role == null || role.password() == null) {
+            return;
+          }
+          ScramVerifier password = role.password();
+          if (password.salt().equals(was.derivedSalt())
+              && derived.stream().noneMatch(password::matches)) {
+            password = ScramVerifier.of(replacement);
+            catalog.put(
+                Keyspace.ROLES,
+                ADMINISTRATOR,
+                role.withAttributes(role.login(), role.superuser(), password));
+          }
+          if (!password.salt().equals(was.derivedSalt())
+              && derived.stream().anyMatch(password::matches)) {
+            catalog.put(
+                INSTALLATION, NAME, new Installation(was.format(), was.secret(), password.salt()));
+          }
+        };
+    store.commit(retire::changeOf);
+  }
+
   public static String secret(Draft catalog) {
     return catalog.require(INSTALLATION, NAME).secret();
   }
@@ -64,7 +101,7 @@ public final class Bootstrap {
       throw new SqlException(
           SqlState.INVALID_PASSWORD, "a new cluster needs a password for its administrator");
     }
-    catalog.put(INSTALLATION, NAME, new Installation(FORMAT, UUID.randomUUID().toString()));
+    catalog.put(INSTALLATION, NAME, new Installation(FORMAT, UUID.randomUUID().toString(), null));
     catalog.put(
         Keyspace.ROLES,
         ADMINISTRATOR,

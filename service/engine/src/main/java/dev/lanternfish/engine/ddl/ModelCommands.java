@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -64,7 +65,7 @@ public final class ModelCommands {
     Gateway gateway = GatewayOptions.parse(create.name(), create.options());
     if (!scope.skipsExisting(create.ifNotExists(), Keyspace.GATEWAYS, create.name())) {
       changeGateway(catalog -> catalog.create(Keyspace.GATEWAYS, create.name(), gateway));
-      noteSharedUrl(gateway);
+      noteRisksOfUrl(gateway);
     }
     return "CREATE GATEWAY";
   }
@@ -76,7 +77,7 @@ public final class ModelCommands {
     Gateway after = scope.catalog().require(Keyspace.GATEWAYS, alter.name());
     if (!after.url().equals(before.url())) {
       notice("stored answers are kept; if the new URL serves other models, CLEAR MODEL CACHE");
-      noteSharedUrl(after);
+      noteRisksOfUrl(after);
     }
     return "ALTER GATEWAY";
   }
@@ -91,13 +92,24 @@ public final class ModelCommands {
     return GatewayOptions.parse(old.name(), options);
   }
 
-  private void noteSharedUrl(Gateway gateway) {
+  private void noteRisksOfUrl(Gateway gateway) {
+    if (gateway.url().getScheme().equals("http") && !isLoopback(gateway.url().getHost())) {
+      notice(
+          "the URL is plain http://, so the API key and the rows' texts cross the network unencrypted: use https://");
+    }
     for (Gateway other : scope.catalog().list(Keyspace.GATEWAYS)) {
       if (!other.name().equals(gateway.name()) && other.url().equals(gateway.url())) {
         notice(
             "gateway \"%s\" has the same URL, where the two quotas add up".formatted(other.name()));
       }
     }
+  }
+
+  /** By its spelling alone, since the workers resolve names. */
+  private static boolean isLoopback(String host) {
+    return InetAddresses.isUriInetAddress(host)
+        ? InetAddresses.forUriString(host).isLoopbackAddress()
+        : host.equalsIgnoreCase("localhost");
   }
 
   private void notice(String message) {

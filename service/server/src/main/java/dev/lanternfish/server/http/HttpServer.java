@@ -1,6 +1,7 @@
 package dev.lanternfish.server.http;
 
 import dev.lanternfish.net.Transport;
+import dev.lanternfish.pgwire.ServerTls;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -28,7 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,10 @@ public final class HttpServer implements AutoCloseable {
   private final int port;
 
   public HttpServer(
-      String host, int port, @Nullable SSLContext tls, Function<Request, Response> handler) {
+      String host,
+      int port,
+      @Nullable Supplier<ServerTls> tls,
+      Function<Request, Response> handler) {
     this.handler = handler;
     var server =
         transport
@@ -62,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
                           .addLast(
                               new OptionalSslHandler(
                                   new JdkSslContext(
-                                      tls,
+                                      tls.get().context(),
                                       false,
                                       null,
                                       IdentityCipherSuiteFilter.INSTANCE,
