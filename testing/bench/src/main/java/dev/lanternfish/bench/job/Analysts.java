@@ -20,7 +20,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.DoubleStream;
+import java.util.function.Predicate;
+import java.time.Instant;
 
 /**
  * Users who each hold a connection, and now and then ask about 100 tickets that no one has asked
@@ -30,26 +31,48 @@ final class Analysts {
   static final String TAG = "analyst";
   static final int LIMIT = 100;
 
-  private static final String PASSWORD = "benchmark-only";
+  static final String PASSWORD = "benchmark-only";
+
+  private static final int EXAMPLES = 10;
+  private static final int TRUE_PERCENT = 20;
   private static final int MAX_ATTEMPTS = 5;
 
-  /** The seconds that each query took, retries included, and the SQLSTATEs that were retried. */
-  record Waits(double[] sortedSeconds, Map<String, Integer> retried) {
+  /**
+   * @param seconds retries included
+   * @param filtered whether it had a model predicate
+   */
+  record Query(Instant start, double seconds, boolean filtered) {}
+
+  /** The queries, and the SQLSTATEs that were retried. */
+  record Waits(List<Query> queries, Map<String, Integer> retried) {
+    Waits of(Predicate<Query> which) {
+      return new Waits(queries.stream().filter(which).toList(), retried);
+    }
+
     double percentile(double percent) {
-      return sortedSeconds[(int) Math.ceil(sortedSeconds.length * percent / 100) - 1];
+      double[] sorted = queries.stream().mapToDouble(Query::seconds).sorted().toArray();
+      return sorted.length == 0 ? 0 : sorted[(int) Math.ceil(sorted.length * percent / 100) - 1];
+    }
+
+    /** The calls that they need, on average. */
+    long neededCalls() {
+      return queries.stream()
+          .mapToLong(query -> query.filtered ? EXAMPLES * 100 / TRUE_PERCENT : LIMIT)
+          .sum();
     }
 
     @Override
     public String toString() {
       return "%,d queries: p50 %.2f s, p99 %.2f s, worst %.2f s; retried %s"
           .formatted(
-              sortedSeconds.length, percentile(50), percentile(99), percentile(100), retried);
+              queries.size(), percentile(50), percentile(99), percentile(100), retried);
     }
   }
 
   private final Rig rig;
   private final Duration meanPause;
-  private final Queue<Double> seconds = new ConcurrentLinkedQueue<>();
+  private final double filteredShare;
+  private final Queue<Query> queries = new ConcurrentLinkedQueue<>();
   private final Map<String, Integer> retried = new ConcurrentHashMap<>();
   private final CountDownLatch stop = new CountDownLatch(1);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -67,8 +90,13 @@ final class Analysts {
     }
   }
 
-  /** Connects them all, then lets them begin. */
-  Analysts(Rig rig, int count, Duration meanPause) throws SQLException {
+  /**
+   * Connects them all, then lets them begin.
+   *
+   * @param filteredShare of the queries, which look for ten examples with a model predicate instead
+   */
+  Analysts(Rig rig, int count, Duration meanPause, double filteredShare) throws SQLException {
+    this.filteredShare = filteredShare;
     this.rig = rig;
     this.meanPause = meanPause;
     List<Sql> connections = new ArrayList<>();
@@ -87,8 +115,7 @@ final class Analysts {
       user.get();
     }
     threads.close();
-    return new Waits(
-        seconds.stream().flatMapToDouble(DoubleStream::of).sorted().toArray(), retried);
+    return new Waits(List.copyOf(queries), retried);
   }
 
   private boolean work(String user, Sql first) throws SQLException, InterruptedException {
@@ -96,11 +123,13 @@ final class Analysts {
     while (!stop.await(
         (long) (meanPause.toMillis() * ThreadLocalRandom.current().nextExponential()),
         TimeUnit.MILLISECONDS)) {
+      Instant begun = Instant.now();
       long start = System.nanoTime();
+      boolean filtered = ThreadLocalRandom.current().nextDouble() < filteredShare;
       for (int attempt = 1; ; attempt++) {
         try {
           sql = sql.connection().isClosed() ? rig.connect(user, PASSWORD) : sql;
-          ask(sql);
+          ask(sql, filtered);
           break;
         } catch (SQLException e) {
           String state = String.valueOf(e.getSQLState());
@@ -110,18 +139,41 @@ final class Analysts {
           retried.merge(state, 1, Integer::sum);
         }
       }
-      seconds.add((System.nanoTime() - start) / 1e9);
+      queries.add(new Query(begun, (System.nanoTime() - start) / 1e9, filtered));
     }
     sql.close();
     return true;
   }
 
-  private void ask(Sql sql) throws SQLException {
+  private void ask(Sql sql, boolean filtered) throws SQLException {
     Tickets tickets = rig.job.tickets();
     long from =
-        ThreadLocalRandom.current().nextLong(tickets.firstOfLastMonth(), tickets.rows() - LIMIT);
+        ThreadLocalRandom.current().nextLong(tickets.firstOfLastMonth(), tickets.rows() - 10 * LIMIT);
     String prompt =
         "[tag:%s] Question %x about ticket ".formatted(TAG, ThreadLocalRandom.current().nextLong());
+    if (filtered) {
+      findExamples(sql, tickets, from, prompt);
+    } else {
+      askAboutEach(sql, tickets, from, prompt);
+    }
+  }
+
+  private static void findExamples(Sql sql, Tickets tickets, long from, String prompt) throws SQLException {
+    var rows =
+        sql.rows(
+            "SELECT id FROM tickets WHERE id >= %d AND ai_filter('%s' || id || ': ' || body, 'Late?') LIMIT %d"
+                .formatted(from, prompt, EXAMPLES));
+    checkState(rows.stream().distinct().count() == EXAMPLES, "LIMIT %s gave %s", EXAMPLES, rows);
+    for (var row : rows) {
+      long id = Long.parseLong(row.get(0));
+      checkState(
+          id >= from && Answers.to(prompt + id + ": " + tickets.get(id).body()).yes(TRUE_PERCENT),
+          "ticket %s does not pass",
+          id);
+    }
+  }
+
+  private void askAboutEach(Sql sql, Tickets tickets, long from, String prompt) throws SQLException {
     var rows =
         sql.rows(
             "SELECT id, ai_complete('%s' || id || ': ' || body) FROM tickets WHERE id >= %d LIMIT %d"

@@ -3,6 +3,9 @@ package dev.lanternfish.bench.job;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -33,6 +36,20 @@ public final class AnalystsBench implements Callable<Integer> {
       description = "One more user asks about every ticket while the job runs.")
   boolean greedy;
 
+  @Option(names = "--predicates", description = "The share of queries with a model predicate.")
+  double predicates;
+
+  @Option(
+      names = "--large",
+      description = "So many of the analysts also ask about every ticket, 20 s into the job, and cancel.")
+  int large;
+
+  @Option(names = "--large-for", description = "The seconds until they cancel.")
+  int largeSeconds = 60;
+
+  @Option(names = "--waits", description = "A CSV file for each query's start and time.")
+  @Nullable Path waitsFile;
+
   @Option(names = "--per-second", description = "Print the arrivals of each second.")
   boolean perSecond;
 
@@ -40,36 +57,47 @@ public final class AnalystsBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
-      Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds));
+      Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds) , predicates);
       Thread.sleep(Duration.ofSeconds(idleSeconds));
       Analysts.Waits idle = alone.finish();
       System.out.println("idle            " + idle);
 
-      Analysts besideJob = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds));
+      Analysts besideJob = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds) , predicates);
       rig.gateway.reset();
       FutureTask<Boolean> greed = new FutureTask<>(() -> greedy && askAboutEverything(rig));
       Thread.ofVirtual().start(greed);
+      FutureTask<LargeQueries.Span> crowd =
+          new FutureTask<>(() -> LargeQueries.run(rig, large, Duration.ofSeconds(20), Duration.ofSeconds(largeSeconds)));
+      if (large > 0) {
+        Thread.ofVirtual().start(crowd);
+      }
       String table = "digest_" + System.currentTimeMillis();
       Duration elapsed = rig.runJob(table);
+      LargeQueries.Span crowded = large > 0 ? crowd.get() : null;
       Analysts.Waits busy = besideJob.finish();
       greed.get();
       Stats stats = rig.gateway.stats();
 
       if (perSecond) {
-        System.out.println("each second     " + stats.arrivalsPerSecond);
+        System.out.printf("each second from %.1f: %s%n", stats.firstArrival, stats.arrivalsPerSecond);
+      }
+      if (waitsFile != null) {
+        Files.write(waitsFile, busy.queries().stream().map(query -> query.start().toEpochMilli() + "," + query.seconds() + "," + query.filtered()).toList());
+      }
+      if (crowded != null) {
+        System.out.println("beside large    " + busy.of(query -> crowded.contains(query.start())));
       }
       System.out.println("beside the job  " + busy);
       System.out.printf(
           "added wait      %.2f s at p99%n", busy.percentile(99) - idle.percentile(99));
       System.out.printf(
           "extra calls     %.2f%% of what the analysts needed%n",
-          100.0 * stats.tag(Analysts.TAG).rows / busy.sortedSeconds().length / Analysts.LIMIT
-              - 100);
+          100.0 * stats.tag(Analysts.TAG).rows / busy.neededCalls() - 100);
       System.out.printf(
-          "the job         %,d requests; analysts %,d; the greedy one %,d%n",
-          stats.arrivals - stats.tag(Analysts.TAG).arrivals - stats.tag("greedy").arrivals,
+          "the job         %,d requests; analysts %,d; greedy or large queries %,d%n",
+          stats.arrivals - stats.tag(Analysts.TAG).arrivals - stats.tag(LargeQueries.TAG).arrivals,
           stats.tag(Analysts.TAG).arrivals,
-          stats.tag("greedy").arrivals);
+          stats.tag(LargeQueries.TAG).arrivals);
       System.out.print(rig.check(table, stats, elapsed).format(stats.bill));
     }
     return 0;
@@ -77,7 +105,7 @@ public final class AnalystsBench implements Callable<Integer> {
 
   private static boolean askAboutEverything(Rig rig) throws SQLException {
     try (Sql sql = rig.connect()) {
-      sql.run("SELECT count(ai_complete('[tag:greedy] ' || body)) FROM tickets");
+      sql.run(LargeQueries.statement(""));
     }
     return true;
   }

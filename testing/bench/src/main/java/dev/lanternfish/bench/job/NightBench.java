@@ -43,7 +43,7 @@ public final class NightBench implements Callable<Integer> {
     options.behavior.putIfAbsent("round_trip", "80ms");
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
-      Analysts beside = new Analysts(rig, analysts, Duration.ofMinutes(1));
+      Analysts beside = new Analysts(rig, analysts, Duration.ofMinutes(1), 0);
       rig.gateway.reset();
       Duration elapsed = rig.runJob("digest");
       Stats stats = rig.gateway.stats();
