@@ -19,6 +19,7 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.ObjectStore;
@@ -113,6 +114,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
   public StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
     Ledgers.Open ledger = path.ledgers.open(statement, maxHedgesPerSite);
     return new StatementCalls() {
+      @Override
+      public void runsOn(Peer node) {
+        ledger.runsOn(node);
+      }
+
       @Override
       public Map<Integer, CallStats> bySite() {
         return ledger.bySite();

@@ -1,11 +1,15 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.net.Peer;
 import java.util.Map;
 import java.util.Optional;
 
 /** A statement's spending across the cluster. While it runs, the figures lag by 200 to 600 ms. */
 public interface StatementCalls extends AutoCloseable {
+  /** Must be told of each node that gets a task, before that asks anything. */
+  void runsOn(Peer node);
+
   /** By call site id. */
   Map<Integer, CallStats> bySite();
 
@@ -19,8 +23,8 @@ public interface StatementCalls extends AutoCloseable {
   }
 
   /**
-   * Drops the statement's calls on every node and makes its figures final. It blocks for one round
-   * trip, or for a second if a node is silent.
+   * Drops the statement's calls on the nodes that took part, and makes its figures final. It blocks
+   * for one or two round trips, or for a second if a node is silent.
    */
   @Override
   void close();

@@ -64,6 +64,7 @@ final class Placement {
 
   /** Starts the prepared tasks, and follows them until they end. */
   void start() {
+    statement.runsOn(node);
     statement.scheduler.placements.put(id, this);
     poll();
   }

@@ -8,6 +8,7 @@ import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.exec.call.Demand;
 import dev.lanternfish.exec.call.KeptAnswers;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
@@ -103,6 +104,12 @@ final class Statement {
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
       calls = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
+    }
+  }
+
+  void runsOn(Peer host) {
+    if (calls instanceof StatementCalls books) {
+      books.runsOn(host);
     }
   }
 

@@ -147,8 +147,13 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
     if (link == null) {
       keepUnrouted(call);
     } else {
-      lanesOf(target).computeIfAbsent(link, _ -> link.open(statement, target, this)).add(call);
+      lanesOf(target).computeIfAbsent(link, _ -> openLane(link, target)).add(call);
     }
+  }
+
+  private Lane openLane(OwnerLink owner, CallSite target) {
+    services.accounts().asks(statement, owner.link.peer());
+    return owner.open(statement, target, this);
   }
 
   @Override

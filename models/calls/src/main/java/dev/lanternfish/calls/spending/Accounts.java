@@ -3,11 +3,14 @@ package dev.lanternfish.calls.spending;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,6 +31,9 @@ public final class Accounts {
   /** A lease can end just before the coordinator comes for the final figures. */
   private static final long KEEP_RETIRED = SECONDS.toNanos(5);
 
+  /** An owner reports as soon as it is asked, and spends nothing before that is answered. */
+  private static final long FIRST_REPORT_WITHIN = SECONDS.toNanos(10);
+
   /** A node that was frozen wakes to a lapsed lease and to replies that are paid for and unread. */
   private static final long READ_BEFORE_LAPSE = MILLISECONDS.toNanos(300);
 
@@ -38,6 +44,7 @@ public final class Accounts {
   private final Set<Account> unsettled = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private final Set<String> urgent = new HashSet<>();
+  private final ListMultimap<String, String> newlyAsked = ArrayListMultimap.create();
   private long sequence;
 
   public Accounts(Rpc rpc, Cluster cluster, Loop loop) {
@@ -54,6 +61,12 @@ public final class Accounts {
   /** The statement's live account, which is opened if there is none. */
   public Account of(StatementContext statement) {
     return live.computeIfAbsent(statement, this::open);
+  }
+
+  /** Notes that this node begins to ask an owner, whose account the coordinator must collect. */
+  public void asks(StatementContext statement, Peer owner) {
+    newlyAsked.put(statement.id(), owner.name());
+    loop.schedule(() -> newlyAsked.remove(statement.id(), owner.name()), FIRST_REPORT_WITHIN);
   }
 
   private Account open(StatementContext statement) {
@@ -95,7 +108,7 @@ public final class Accounts {
     }
   }
 
-  private Reports settle(String coordinator, String statement) {
+  private Reports.Settlement settle(String coordinator, String statement) {
     List<Reports.Report> reports = new ArrayList<>();
     for (Account account : accountsOf(coordinator)) {
       if (account.statement().id().equals(statement)) {
@@ -104,7 +117,8 @@ public final class Accounts {
         reports.add(account.report());
       }
     }
-    return new Reports(++sequence, reports);
+    return new Reports.Settlement(
+        new Reports(++sequence, reports), List.copyOf(newlyAsked.get(statement)));
   }
 
   private void reportSoon(String coordinator) {

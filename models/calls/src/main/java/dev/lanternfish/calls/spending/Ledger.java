@@ -9,9 +9,11 @@ import dev.lanternfish.core.model.CallStats;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class Ledger {
   private final Map<String, Latency> latencies;
   private final Map<Long, Heard> heard = new HashMap<>();
   private final Map<Integer, SiteBook> sites = new TreeMap<>();
+  private final Set<String> nodes = new LinkedHashSet<>();
   private Reports.@Nullable Failure failure;
 
   /** {@code latencies} outlives the ledger: one row alone has no median of its own. */
@@ -54,6 +57,14 @@ final class Ledger {
     this.maxHedgesPerSite = maxHedgesPerSite;
     this.latencies = latencies;
     budget = new BudgetBook(statement, daily);
+  }
+
+  void tookPart(String node) {
+    nodes.add(node);
+  }
+
+  List<String> nodes() {
+    return List.copyOf(nodes);
   }
 
   /** False for a report that a newer one has overtaken. */
@@ -75,6 +86,7 @@ final class Ledger {
 
   /** Answers a report that was just recorded. */
   Reports.Grant grant(String worker, Reports.Report report, int workers, long now) {
+    tookPart(worker);
     List<Reports.SiteGrant> granted = new ArrayList<>();
     for (Reports.Site site : report.sites()) {
       SiteBook book = book(site);

@@ -7,11 +7,15 @@ import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -80,19 +84,45 @@ public final class Ledgers {
       }
     }
 
-    /** Ends every account. A node that does not answer keeps the figures of its last report. */
+    public void runsOn(Peer node) {
+      synchronized (Ledgers.this) {
+        ledger.tookPart(node.name());
+      }
+    }
+
+    /**
+     * Ends the accounts on the nodes that ran its tasks or have reported, and on the owners that
+     * those asked. A node that does not answer keeps the figures of its last report.
+     */
     public CompletableFuture<Void> settle() {
       return settled.get();
     }
 
     private CompletableFuture<Void> collect() {
-      return CompletableFuture.allOf(
-              membership.members().stream()
-                  .map(member -> rpc.call(member.peer(), Reports.SETTLE, id))
-                  .map(reply -> reply.thenAccept(this::record))
-                  .toArray(CompletableFuture[]::new))
+      List<String> nodes;
+      synchronized (Ledgers.this) {
+        ledger.tookPart(rpc.self().name());
+        nodes = ledger.nodes();
+      }
+      return collectFrom(nodes, ConcurrentHashMap.newKeySet())
           .exceptionally(_ -> null)
           .thenRun(this::close);
+    }
+
+    private CompletableFuture<Void> collectFrom(List<String> nodes, Set<String> visited) {
+      List<String> unvisited = nodes.stream().filter(visited::add).toList();
+      return CompletableFuture.allOf(
+          unvisited.stream()
+              .flatMap(node -> membership.member(node).stream())
+              .map(member -> rpc.call(member.peer(), Reports.SETTLE, id))
+              .map(
+                  reply ->
+                      reply.thenCompose(
+                          settlement -> {
+                            record(settlement.reports());
+                            return collectFrom(settlement.asked(), visited);
+                          }))
+              .toArray(CompletableFuture[]::new));
     }
 
     private void record(Reports batch) {

@@ -20,8 +20,13 @@ record Reports(long sequence, List<Report> reports) {
       new Method<>("calls.report-2", Reports.class, Grants.class, Duration.ofSeconds(2));
 
   /** From a coordinator to a node: end this statement's accounts and report them. */
-  static final Method<String, Reports> SETTLE =
-      new Method<>("calls.settle-2", String.class, Reports.class, Duration.ofSeconds(1));
+  static final Method<String, Settlement> SETTLE =
+      new Method<>("calls.settle-2", String.class, Settlement.class, Duration.ofSeconds(1));
+
+  /**
+   * @param asked the owners that the node has just begun to ask, who may not have reported yet
+   */
+  record Settlement(Reports reports, List<String> asked) {}
 
   /**
    * @param sites in an order that only grows; a site that has used its fallback comes twice

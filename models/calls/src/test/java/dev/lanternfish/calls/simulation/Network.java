@@ -2,6 +2,8 @@ package dev.lanternfish.calls.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Link;
@@ -27,6 +29,12 @@ final class Network {
 
   /** What each link carries in a second. */
   double bytesPerSecond = 1e9;
+
+  /** The nodes that each method was called on, by its name. */
+  final ListMultimap<String, String> called = ArrayListMultimap.create();
+
+  /** The name of a method whose calls never arrive. */
+  String lost = "";
 
   long mostQueuedBytes;
   private final Timeline time;
@@ -76,6 +84,7 @@ final class Network {
     @Override
     public <Q, R> CompletableFuture<R> call(Peer to, Method<Q, R> method, Q request) {
       CompletableFuture<R> reply = new CompletableFuture<>();
+      called.put(method.name(), to.name());
       byte[] body = Json.write(request);
       time.after(
           method.timeout().toNanos(),
@@ -83,7 +92,7 @@ final class Network {
       time.after(
           delay(),
           () -> {
-            if (ports.get(to) instanceof Port port) {
+            if (!method.name().equals(lost) && ports.get(to) instanceof Port port) {
               CompletableFuture<byte[]> handled =
                   port.handlers.get(method.name()).apply(self, body);
               // A handler's broken invariant must stop the simulation, not pass for a lost call.

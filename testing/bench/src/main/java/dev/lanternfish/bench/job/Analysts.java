@@ -7,6 +7,7 @@ import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.Answers;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.time.Instant;
 
 /**
  * Users who each hold a connection, and now and then ask about 100 tickets that no one has asked
@@ -64,8 +64,7 @@ final class Analysts {
     @Override
     public String toString() {
       return "%,d queries: p50 %.2f s, p99 %.2f s, worst %.2f s; retried %s"
-          .formatted(
-              queries.size(), percentile(50), percentile(99), percentile(100), retried);
+          .formatted(queries.size(), percentile(50), percentile(99), percentile(100), retried);
     }
   }
 
@@ -148,7 +147,8 @@ final class Analysts {
   private void ask(Sql sql, boolean filtered) throws SQLException {
     Tickets tickets = rig.job.tickets();
     long from =
-        ThreadLocalRandom.current().nextLong(tickets.firstOfLastMonth(), tickets.rows() - 10 * LIMIT);
+        ThreadLocalRandom.current()
+            .nextLong(tickets.firstOfLastMonth(), tickets.rows() - 10 * LIMIT);
     String prompt =
         "[tag:%s] Question %x about ticket ".formatted(TAG, ThreadLocalRandom.current().nextLong());
     if (filtered) {
@@ -158,7 +158,8 @@ final class Analysts {
     }
   }
 
-  private static void findExamples(Sql sql, Tickets tickets, long from, String prompt) throws SQLException {
+  private static void findExamples(Sql sql, Tickets tickets, long from, String prompt)
+      throws SQLException {
     var rows =
         sql.rows(
             "SELECT id FROM tickets WHERE id >= %d AND ai_filter('%s' || id || ': ' || body, 'Late?') LIMIT %d"
@@ -173,7 +174,8 @@ final class Analysts {
     }
   }
 
-  private void askAboutEach(Sql sql, Tickets tickets, long from, String prompt) throws SQLException {
+  private void askAboutEach(Sql sql, Tickets tickets, long from, String prompt)
+      throws SQLException {
     var rows =
         sql.rows(
             "SELECT id, ai_complete('%s' || id || ': ' || body) FROM tickets WHERE id >= %d LIMIT %d"

@@ -5,12 +5,12 @@ import dev.lanternfish.fakemodel.Stats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +41,8 @@ public final class AnalystsBench implements Callable<Integer> {
 
   @Option(
       names = "--large",
-      description = "So many of the analysts also ask about every ticket, 20 s into the job, and cancel.")
+      description =
+          "So many of the analysts also ask about every ticket, 20 s into the job, and cancel.")
   int large;
 
   @Option(names = "--large-for", description = "The seconds until they cancel.")
@@ -57,17 +58,21 @@ public final class AnalystsBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
     try (Rig rig = new Rig(options)) {
       Analysts.createUsers(rig, analysts);
-      Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds) , predicates);
+      Analysts alone = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds), predicates);
       Thread.sleep(Duration.ofSeconds(idleSeconds));
       Analysts.Waits idle = alone.finish();
       System.out.println("idle            " + idle);
 
-      Analysts besideJob = new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds) , predicates);
+      Analysts besideJob =
+          new Analysts(rig, analysts, Duration.ofSeconds(pauseSeconds), predicates);
       rig.gateway.reset();
       FutureTask<Boolean> greed = new FutureTask<>(() -> greedy && askAboutEverything(rig));
       Thread.ofVirtual().start(greed);
       FutureTask<LargeQueries.Span> crowd =
-          new FutureTask<>(() -> LargeQueries.run(rig, large, Duration.ofSeconds(20), Duration.ofSeconds(largeSeconds)));
+          new FutureTask<>(
+              () ->
+                  LargeQueries.run(
+                      rig, large, Duration.ofSeconds(20), Duration.ofSeconds(largeSeconds)));
       if (large > 0) {
         Thread.ofVirtual().start(crowd);
       }
@@ -79,10 +84,21 @@ public final class AnalystsBench implements Callable<Integer> {
       Stats stats = rig.gateway.stats();
 
       if (perSecond) {
-        System.out.printf("each second from %.1f: %s%n", stats.firstArrival, stats.arrivalsPerSecond);
+        System.out.printf(
+            "each second from %.1f: %s%n", stats.firstArrival, stats.arrivalsPerSecond);
       }
       if (waitsFile != null) {
-        Files.write(waitsFile, busy.queries().stream().map(query -> query.start().toEpochMilli() + "," + query.seconds() + "," + query.filtered()).toList());
+        Files.write(
+            waitsFile,
+            busy.queries().stream()
+                .map(
+                    query ->
+                        query.start().toEpochMilli()
+                            + ","
+                            + query.seconds()
+                            + ","
+                            + query.filtered())
+                .toList());
       }
       if (crowded != null) {
         System.out.println("beside large    " + busy.of(query -> crowded.contains(query.start())));

@@ -1,0 +1,30 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Quota;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whom a statement's end involves. */
+class SettlementTest extends Simulated {
+  @Test
+  void oneRowInvolvesItsOwnerAloneAmongEightyWorkers() {
+    start(80, new Quota(15_000, 0, 0, 0));
+
+    assertThat(world.query(rows("row", 1)).finish().assertRight().stats().calls()).isOne();
+
+    assertThat(world.network.called.get("calls.settle-2")).hasSize(2).contains("coordinator");
+  }
+
+  @Test
+  void ownersThatAnswerBeforeTheyHaveReportedAreCountedToo() {
+    start(20, new Quota(15_000, 0, 0, 0));
+    List<String> texts = rows("row", 200);
+    world.query(texts).finish().assertRight();
+    world.network.lost = "calls.report-2";
+
+    assertThat(world.query(texts).finish().assertRight().stats().cacheHits()).isEqualTo(200);
+  }
+}
