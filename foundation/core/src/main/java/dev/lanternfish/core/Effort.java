@@ -1,5 +1,6 @@
 package dev.lanternfish.core;
 
+import com.google.common.math.LongMath;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ public final class Effort implements AutoCloseable {
 
   private final CompletableFuture<SqlException> stopped;
   private final @Nullable Effort outer = CURRENT.get();
-  private long untilLook = HEAVY_BYTES;
+  private long spent;
+  private long nextLook = HEAVY_BYTES;
 
   private Effort(CompletableFuture<SqlException> stopped) {
     this.stopped = stopped;
@@ -47,10 +49,11 @@ public final class Effort implements AutoCloseable {
     if (effort.stopped.isDone()) {
       throw effort.stopped.join();
     }
-    effort.untilLook -= bytes;
-    if (effort.untilLook < 0) {
-      effort.untilLook = BYTES_BETWEEN_LOOKS;
-      Heap.require(bytes);
+    long earlier = effort.spent;
+    effort.spent = LongMath.saturatedAdd(earlier, bytes);
+    if (effort.spent >= effort.nextLook) {
+      effort.nextLook = LongMath.saturatedAdd(effort.spent, BYTES_BETWEEN_LOOKS);
+      Heap.require(bytes, earlier);
     }
   }
 

@@ -24,19 +24,28 @@ public final class Heap {
 
   private Heap() {}
 
-  /** Fails with 53200 unless there is room for this much more. */
-  static void require(long bytes) {
-    if (!fits(bytes, DOUBTFUL_SHARE)
+  /**
+   * Fails with 53200 unless there is room for this much more.
+   *
+   * @param recent what the caller has taken already, which may all be young and still in use
+   */
+  static void require(long bytes, long recent) {
+    if (!fits(bytes + Math.min(recent, young()), DOUBTFUL_SHARE)
         && (bytes > MAX_BYTES * STATEMENTS_SHARE || !fitsOnceCollected(bytes))) {
       throw shortage(null);
     }
   }
 
   private static synchronized boolean fitsOnceCollected(long bytes) {
-    if (!fits(bytes, STATEMENTS_SHARE)) {
+    if (!fits(bytes + young(), STATEMENTS_SHARE)) {
       System.gc();
     }
     return fits(bytes, STATEMENTS_SHARE);
+  }
+
+  private static long young() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() - OLD.getUsage().getUsed();
   }
 
   private static boolean fits(long bytes, double share) {

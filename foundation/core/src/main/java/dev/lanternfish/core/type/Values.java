@@ -7,10 +7,12 @@ import io.trino.spi.Page;
 import io.trino.spi.block.ArrayBlockBuilder;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.BlockBuilder;
+import io.trino.spi.block.VariableWidthBlock;
 import io.trino.spi.type.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,11 @@ public final class Values {
     if (!values.isEmpty() && values.stream().allMatch(Floats.class::isInstance)) {
       return Floats.block(values);
     }
+    // A builder would hold a long constant two and a half times over.
+    if (values.size() == 1 && values.getFirst() instanceof String text) {
+      Slice bytes = encode(text);
+      return new VariableWidthBlock(1, bytes, new int[] {0, bytes.length()}, Optional.empty());
+    }
     BlockBuilder out = type.blockType().createBlockBuilder(null, values.size());
     values.forEach(value -> write(type, out, value));
     return out.build();
@@ -99,7 +106,7 @@ public final class Values {
 
   /** The bytes of a value whose layout is {@link Layout#BYTES}. */
   public static Slice encode(Object value) {
-    Effort.spend(weigh(value));
+    Effort.spend(value instanceof String text ? text.length() : weigh(value));
     return switch (value) {
       case BigDecimal number -> Numerics.encode(number);
       case Interval interval -> interval.encode();
