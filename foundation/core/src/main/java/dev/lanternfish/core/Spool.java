@@ -1,15 +1,6 @@
 package dev.lanternfish.core;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.airlift.slice.Slice;
-import java.io.EOFException;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,17 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps values on the node's disk while they wait, such as the text of a call that is under way.
- * They are appended to nameless segment files, and a segment goes once all its values are released.
- * Any thread may use it.
+ * They are appended to segment files, and a segment goes once all its values are released. Any
+ * thread may use it.
  */
 public final class Spool implements AutoCloseable {
   /** Shorter values take about as much memory in an {@link Entry} and its system calls. */
   public static final int WORTHWHILE_BYTES = 1024;
 
   private static final long SEGMENT_BYTES = 8 << 20;
-
-  /** The JDK copies each heap buffer through a native one of the same size, and keeps that. */
-  private static final int TRANSFER_BYTES = 128 << 10;
 
   private final Path directory;
   private final Set<Segment> segments = new HashSet<>();
@@ -39,11 +27,10 @@ public final class Spool implements AutoCloseable {
   }
 
   private static final class Segment {
-    final FileChannel file;
-    long length;
+    final ScratchFile file;
     int entries;
 
-    Segment(FileChannel file) {
+    Segment(ScratchFile file) {
       this.file = file;
     }
   }
@@ -57,7 +44,7 @@ public final class Spool implements AutoCloseable {
 
     private Entry(Segment segment, int length) {
       this.segment = segment;
-      this.offset = segment.length;
+      this.offset = segment.file.length() - length;
       this.length = length;
     }
 
@@ -66,20 +53,7 @@ public final class Spool implements AutoCloseable {
     }
 
     public byte[] read() {
-      byte[] value = new byte[length];
-      try {
-        for (int done = 0; done < length; ) {
-          ByteBuffer part = ByteBuffer.wrap(value, done, Math.min(length - done, TRANSFER_BYTES));
-          int count = segment.file.read(part, offset + done);
-          if (count < 0) {
-            throw new EOFException("the file is shorter than what was written");
-          }
-          done += count;
-        }
-      } catch (IOException e) {
-        throw SqlException.spillFailed(e);
-      }
-      return value;
+      return segment.file.read(offset, length);
     }
 
     /** May be called more than once. */
@@ -98,33 +72,23 @@ public final class Spool implements AutoCloseable {
     if (closed) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the task has ended");
     }
-    try {
-      Segment segment = segmentWithRoom();
-      for (int done = 0; done < value.length(); ) {
-        ByteBuffer part = value.toByteBuffer(done, Math.min(value.length() - done, TRANSFER_BYTES));
-        done += segment.file.write(part, segment.length + done);
-      }
-      Entry entry = new Entry(segment, value.length());
-      segment.length += value.length();
-      segment.entries++;
-      return entry;
-    } catch (IOException e) {
-      throw SqlException.spillFailed(e);
-    }
+    Segment segment = segmentWithRoom();
+    segment.file.append(value);
+    segment.entries++;
+    return new Entry(segment, value.length());
   }
 
   /** What its files take on the disk. */
   public synchronized long bytes() {
-    return segments.stream().mapToLong(segment -> segment.length).sum();
+    return segments.stream().mapToLong(segment -> segment.file.length()).sum();
   }
 
-  private Segment segmentWithRoom() throws IOException {
+  private Segment segmentWithRoom() {
     Segment last = current;
-    if (last != null && last.length < SEGMENT_BYTES) {
+    if (last != null && last.file.length() < SEGMENT_BYTES) {
       return last;
     }
-    Path path = Files.createTempFile(Files.createDirectories(directory), "spool", null);
-    Segment next = new Segment(FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
+    Segment next = new Segment(new ScratchFile(directory));
     segments.add(next);
     current = next;
     if (last != null) {
@@ -135,22 +99,14 @@ public final class Spool implements AutoCloseable {
 
   private void dropIfUnused(Segment segment) {
     if (segment.entries == 0 && segment != current && segments.remove(segment)) {
-      close(segment);
-    }
-  }
-
-  private static void close(Segment segment) {
-    try {
       segment.file.close();
-    } catch (IOException e) {
-      throw SqlException.spillFailed(e);
     }
   }
 
   @Override
   public synchronized void close() {
     closed = true;
-    segments.forEach(Spool::close);
+    segments.forEach(segment -> segment.file.close());
     segments.clear();
   }
 }
