@@ -69,6 +69,12 @@ final class NodeCommand extends ServerCommand {
   String answerDisk = "";
 
   @Option(
+      names = "--data-disk",
+      defaultValue = "${env:LANTERNFISH_DATA_DISK:-8g}",
+      description = "How much of its directory a worker fills with table data from S3. 0m for none.")
+  String dataDisk = "";
+
+  @Option(
       names = "--name",
       description = "Unique in the cluster. By default made from the role, address and directory.")
   @Nullable String name;
@@ -123,6 +129,7 @@ final class NodeCommand extends ServerCommand {
         new NodeConfig.Addresses(listen, host, port, sqlPort, httpPort),
         memory,
         answerDiskBytes(),
+        NodeMemory.parseBytes(dataDisk),
         new Secrets(System.getenv()),
         tlsCert == null || tlsKey == null ? null : new NodeConfig.Certificate(tlsCert, tlsKey));
   }

@@ -1,5 +1,8 @@
 package dev.lanternfish.server;
 
+import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.DiskCache;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.cluster.ControlPlane;
@@ -102,7 +105,11 @@ public final class Node implements AutoCloseable {
         sql == null
             ? Catalogs.open(store, Upgrade.of(store))
             : Catalogs.openAndUpgrade(store, Upgrade.of(store));
-    Storage storage = own(new Storage(store, s3));
+    RangeCache dataCache =
+        sql == null && Location.isRemote(store)
+            ? own(new DiskCache(directory.data(), config.dataDiskBytes()))
+            : RangeCache.NONE;
+    Storage storage = own(new Storage(store, s3, dataCache));
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 
     CompletableFuture<CallService> started = new CompletableFuture<>();
@@ -134,6 +141,8 @@ public final class Node implements AutoCloseable {
                 new NodeServices(rpc, cluster, storage, calls, memory, directory.spill())));
     metrics.watch(load, () -> cluster.membership().members().size());
     GatewayCounters.serve(rpc);
+    CacheErasure.serve(rpc, dataCache);
+    storage.eraseCopiesWith(keys -> CacheErasure.erase(rpc, cluster.membership(), keys));
 
     if (sql == null) {
       join();

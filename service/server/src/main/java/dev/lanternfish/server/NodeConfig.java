@@ -18,6 +18,7 @@ public record NodeConfig(
     Addresses addresses,
     NodeMemory memory,
     long answerDiskBytes,
+    long dataDiskBytes,
     Secrets secrets,
     @Nullable Certificate certificate) {
   /** PEM files for SQL clients and the console. Without them the node signs its own certificate. */

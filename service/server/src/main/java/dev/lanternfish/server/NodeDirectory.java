@@ -1,5 +1,6 @@
 package dev.lanternfish.server;
 
+import java.util.List;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -16,19 +17,25 @@ final class NodeDirectory implements AutoCloseable {
 
   NodeDirectory(Path root) throws IOException {
     this.root = Files.createDirectories(root);
-    // Answers and spilled rows are kept here.
+    // Answers, spilled rows and tables' data are kept here.
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
       throw new IOException("another node is using " + root);
     }
-    MoreFiles.deleteDirectoryContents(
-        Files.createDirectories(spill()), RecursiveDeleteOption.ALLOW_INSECURE);
+    for (Path scratch : List.of(spill(), data())) {
+      MoreFiles.deleteDirectoryContents(
+          Files.createDirectories(scratch), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   Path answers() {
     return root.resolve("answers");
+  }
+
+  Path data() {
+    return root.resolve("data-cache");
   }
 
   Path spill() {

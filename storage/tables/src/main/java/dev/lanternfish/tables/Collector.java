@@ -37,6 +37,7 @@ final class Collector {
   private record Adopted(Set<String> folders) {}
 
   private final Catalog catalog;
+  private final Storage storage;
   private final ObjectStore store;
   private final MetadataFiles files;
   private final CatalogSnapshot newest;
@@ -51,6 +52,7 @@ final class Collector {
   /** Takes a version that the caller has just won, which alone proves that it is the newest. */
   Collector(Catalog catalog, Storage storage, CatalogSnapshot newest) {
     this.catalog = catalog;
+    this.storage = storage;
     this.store = storage.store();
     this.files = storage.metadata();
     this.newest = newest;
@@ -92,7 +94,7 @@ final class Collector {
     List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
     rememberAdopted(adopted, all);
     List<String> keys = all.stream().filter(garbage).toList();
-    keys.forEach(store::delete);
+    storage.delete(keys);
     store.discardUploads(FileNames.ROOT, garbage);
     catalog.deleteBookmarks(
         version -> version < Retention.horizon(newest) && !pinned.contains(version));

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.function.Consumer;
+import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
@@ -41,13 +43,19 @@ public final class Storage implements Scanner, AutoCloseable {
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final ExternalColumns externalColumns;
+  private volatile Consumer<List<String>> eraseCopies = _ -> {};
 
   /** Takes the cluster's store, which stays the caller's to close, and the way to other buckets. */
   public Storage(ObjectStore store, S3Settings s3) {
+    this(store, s3, RangeCache.NONE);
+  }
+
+  /** The same, with a cache for the tables' data, which also stays the caller's. */
+  public Storage(ObjectStore store, S3Settings s3, RangeCache cache) {
     this.store = new WatchedStore(store);
     locations = new Locations(this.store, s3);
     metadata = new MetadataFiles(locations);
-    ParquetFiles parquet = new ParquetFiles(locations);
+    ParquetFiles parquet = new ParquetFiles(locations, cache);
     Estimator estimator = new Estimator(parquet);
     tableScanner = new TableScanner(metadata, parquet, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
@@ -138,6 +146,17 @@ public final class Storage implements Scanner, AutoCloseable {
 
   public ObjectStore store() {
     return store;
+  }
+
+  /** Takes a way to erase files, given by their keys, from every node's cache. */
+  public void eraseCopiesWith(Consumer<List<String>> eraser) {
+    eraseCopies = eraser;
+  }
+
+  /** The copies go first, since a file that is left is found again by the next collection. */
+  void delete(List<String> keys) {
+    eraseCopies.accept(keys);
+    keys.forEach(store::delete);
   }
 
   MetadataFiles metadata() {

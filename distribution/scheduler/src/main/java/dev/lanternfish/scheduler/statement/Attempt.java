@@ -152,7 +152,7 @@ final class Attempt {
     }
     ElasticStage stage = elastic.get(fragment);
     if (stage == null) {
-      return stages.get(fragment).splits.poll();
+      return stages.get(fragment).splits.poll(placement.node);
     }
     Split split = stage.nextSplit(placement);
     if (split == null || stage.stage.kind == Stage.Kind.SPARING) {

@@ -69,7 +69,7 @@ final class ElasticStage {
       onSplitRead();
     }
     reader.splits++;
-    return stage.splits.remove();
+    return stage.splits.poll(placement.node);
   }
 
   /**

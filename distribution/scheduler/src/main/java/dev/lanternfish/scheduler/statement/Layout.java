@@ -101,7 +101,7 @@ final class Layout {
     List<Split> splits = statement.splits(fragment);
     if (fragment.placement() == Fragment.Placement.COORDINATOR) {
       List<Peer> self = List.of(statement.node.rpc().self());
-      return new Stage(fragment, kind, size(fragment, 1, 0, 1, splits), self, splits);
+      return new Stage(fragment, kind, size(fragment, 1, 0, 1, splits), self, new SplitQueue(splits, self));
     }
     int tasks =
         fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
@@ -113,7 +113,7 @@ final class Layout {
         kind,
         size(fragment, tasks, rows, splits.size(), splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
-        splits);
+        new SplitQueue(splits, kind == Stage.Kind.SPARING ? nodes.subList(0, 1) : workers));
   }
 
   /**

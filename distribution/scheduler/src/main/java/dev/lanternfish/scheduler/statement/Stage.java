@@ -3,8 +3,6 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
-import dev.lanternfish.tables.Split;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,15 +25,15 @@ final class Stage {
   final Kind kind;
   final TaskSpec.Size size;
   final List<Slot> slots;
-  final ArrayDeque<Split> splits;
+  final SplitQueue splits;
 
-  Stage(Fragment fragment, Kind kind, TaskSpec.Size size, List<Peer> nodes, List<Split> splits) {
+  Stage(Fragment fragment, Kind kind, TaskSpec.Size size, List<Peer> nodes, SplitQueue splits) {
     this.fragment = fragment;
     this.kind = kind;
     this.size = size;
     this.slots =
         nodes.stream().map(node -> new Slot(node, new ArrayList<>(), new ArrayList<>())).toList();
-    this.splits = new ArrayDeque<>(splits);
+    this.splits = splits;
   }
 
   Stream<TaskSpec> firstTasksOn(Peer node) {

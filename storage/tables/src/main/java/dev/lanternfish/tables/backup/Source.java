@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.backup;
 
+import dev.lanternfish.tables.io.RangeCache;
 import static java.util.function.Function.identity;
 
 import dev.lanternfish.core.SqlException;
@@ -61,7 +62,7 @@ final class Source {
     this.layout = layout;
     Locations locations = Locations.within(store, FileNames::key);
     metadata = new MetadataFiles(locations);
-    parquet = new ParquetFiles(locations);
+    parquet = new ParquetFiles(locations, RangeCache.NONE);
     Optional<Inventory> backup = Inventory.newest(store);
     inventory =
         backup.map(

@@ -29,8 +29,25 @@ public record Location(ObjectStore store, String key) {
   private static final Pattern PROMISING =
       Pattern.compile("(?:.*/)?tables/[^/]+/\\w+/\\d+-[^/]+" + CHECKSUMMED + "\\w*\\.[a-z.]+");
 
+  private static final Pattern TABLE_DATA =
+      Pattern.compile("tables/[^/]+/data/\\d+-\\p{XDigit}{8}-[^/]+");
+
+  /** Whether it is named as a table's data files are, with a random id. */
+  boolean isTableData() {
+    return TABLE_DATA.matcher(key).matches();
+  }
+
   public boolean promisesChecksums() {
     return PROMISING.matcher(key).matches();
+  }
+
+  public boolean isRemote() {
+    return isRemote(store);
+  }
+
+  /** Whether each read is a request over a network. */
+  public static boolean isRemote(ObjectStore store) {
+    return store.uri("").startsWith("s3://");
   }
 
   /** The whole of a file that must exist. */

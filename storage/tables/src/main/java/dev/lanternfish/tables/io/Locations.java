@@ -62,6 +62,12 @@ public final class Locations implements AutoCloseable {
     return new Location(LOCAL, Path.of(path).normalize().toString().substring(1));
   }
 
+  /** Whether a file is among those of this store's tables, where no name is used twice. */
+  public boolean isTableFile(String uri) {
+    Location location = resolve(uri);
+    return location.store() == own && location.isTableData();
+  }
+
   private ObjectStore bucket(String name) {
     if (buckets.size() >= MAX_BUCKETS && !buckets.containsKey(name)) {
       throw new SqlException(

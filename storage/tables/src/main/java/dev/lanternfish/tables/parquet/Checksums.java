@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.parquet;
 
+import io.airlift.slice.Slices;
+import io.airlift.slice.Slice;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -80,29 +82,23 @@ public final class Checksums {
     return Optional.of(checksums);
   }
 
-  /** Reads the whole blocks around each range, and fails if one of them has changed. */
-  ObjectStore.Reader verifying(ObjectStore.Reader file, String uri) {
-    return new ObjectStore.Reader() {
-      @Override
-      public void readFully(long position, byte[] buffer, int offset, int length) {
-        long end = position + length;
-        long from = position - position % BLOCK_BYTES;
-        long to = Math.max(end, Math.min(covered, Math.ceilDiv(end, BLOCK_BYTES) * BLOCK_BYTES));
-        byte[] bytes = read(file, from, Math.toIntExact(to - from)).array();
-        for (long start = from; start < Math.min(to, covered); start += BLOCK_BYTES) {
-          int size = (int) Math.min(BLOCK_BYTES, covered - start);
-          if (crc(bytes, (int) (start - from), size) != blocks[(int) (start / BLOCK_BYTES)]) {
-            throw StoreException.damaged(uri, null);
-          }
-        }
-        System.arraycopy(bytes, (int) (position - from), buffer, offset, length);
+  /** Reads the whole blocks around a range, and fails if one of them has changed. */
+  Slice readVerified(ObjectStore.Reader file, long position, int length, String uri) {
+    long end = position + length;
+    long from = position - position % BLOCK_BYTES;
+    long to = Math.max(end, Math.min(covered, Math.ceilDiv(end, BLOCK_BYTES) * BLOCK_BYTES));
+    byte[] bytes = read(file, from, Math.toIntExact(to - from)).array();
+    for (long start = from; start < Math.min(to, covered); start += BLOCK_BYTES) {
+      int size = (int) Math.min(BLOCK_BYTES, covered - start);
+      if (crc(bytes, (int) (start - from), size) != blocks[(int) (start / BLOCK_BYTES)]) {
+        throw StoreException.damaged(uri, null);
       }
+    }
+    return Slices.wrappedBuffer(bytes, (int) (position - from), length);
+  }
 
-      @Override
-      public void close() {
-        file.close();
-      }
-    };
+  static Slice readUnverified(ObjectStore.Reader file, long position, int length) {
+    return Slices.wrappedBuffer(read(file, position, length).array());
   }
 
   int retainedBytes() {

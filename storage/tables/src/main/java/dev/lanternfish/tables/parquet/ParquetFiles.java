@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.tables.io.RangeCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -28,6 +29,7 @@ public final class ParquetFiles {
   private static final int VERIFIED_AT_ONCE = 4 << 20;
 
   private final Locations locations;
+  private final RangeCache cache;
   private final Cache<ScanSource.File, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_CHUNKS)
@@ -37,14 +39,15 @@ public final class ParquetFiles {
                       + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024)
           .build();
 
-  public ParquetFiles(Locations locations) {
+  public ParquetFiles(Locations locations, RangeCache cache) {
+    this.cache = cache;
     this.locations = locations;
   }
 
   public Footer footer(ScanSource.File file) {
     Footer footer = footers.getIfPresent(file);
     if (footer == null) {
-      footer = readFooter(file);
+      footer = readFooter(file, cacheFor(file));
       footers.put(file, footer);
     }
     return footer;
@@ -52,33 +55,42 @@ public final class ParquetFiles {
 
   /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
   public void verify(ScanSource.File file, Consumer<byte[]> content) {
-    try (StoreDataSource source =
-        new StoreDataSource(
-            locations.resolve(file.uri()).open(),
-            file,
-            readFooter(file).checksums(),
-            StoreDataSource.options().build())) {
+    try (StoreDataSource source = open(file, readFooter(file, RangeCache.NONE))) {
       for (long start = 0; start < file.bytes(); start += VERIFIED_AT_ONCE) {
-        byte[] bytes = new byte[(int) Math.min(VERIFIED_AT_ONCE, file.bytes() - start)];
-        source.readInternal(start, bytes, 0, bytes.length);
-        content.accept(bytes);
+        int length = (int) Math.min(VERIFIED_AT_ONCE, file.bytes() - start);
+        content.accept(source.readFully(start, length).getBytes());
       }
     }
   }
 
-  private Footer readFooter(ScanSource.File file) {
+  StoreDataSource open(ScanSource.File file, Footer footer) {
+    Location location = locations.resolve(file.uri());
+    return new StoreDataSource(
+        location.open(), location, file, footer.checksums(), cacheFor(file));
+  }
+
+  /** Only a table's files are certain never to change under their names. */
+  private RangeCache cacheFor(ScanSource.File file) {
+    return locations.isTableFile(file.uri()) ? cache : RangeCache.NONE;
+  }
+
+  private Footer readFooter(ScanSource.File file, RangeCache tails) {
     ParquetReaderOptions options = StoreDataSource.options().build();
     Location location = locations.resolve(file.uri());
     try (ObjectStore.Reader reader = location.open()) {
-      TailReader tail = new TailReader(reader, file.bytes());
+      TailReader tail = new TailReader(reader, file.bytes(), tails, location.key());
       Optional<Checksums> checksums = Checksums.read(tail, file.bytes(), file.uri());
       if (checksums.isEmpty() && location.promisesChecksums()) {
         throw StoreException.damaged(file.uri(), null);
       }
-      StoreDataSource source = new StoreDataSource(tail, file, checksums, options);
-      return Footer.of(
-          MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
-          checksums);
+      StoreDataSource source =
+          new StoreDataSource(tail, location, file, checksums, RangeCache.NONE);
+      Footer footer =
+          Footer.of(
+              MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
+              checksums);
+      tail.keep();
+      return footer;
     } catch (IOException | RuntimeException e) {
       throw failure(file, e);
     }
@@ -96,7 +108,7 @@ public final class ParquetFiles {
 
   public PageSource read(
       ScanSource.File file, List<BlockMetadata> rowGroups, List<Channel> channels) {
-    return new ParquetPageSource(locations, file, footer(file), rowGroups, channels);
+    return new ParquetPageSource(this, file, footer(file), rowGroups, channels);
   }
 
   static SqlException failure(ScanSource.File file, Exception failure) {

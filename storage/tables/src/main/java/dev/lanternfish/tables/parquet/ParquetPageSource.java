@@ -6,7 +6,6 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.PageSource;
-import dev.lanternfish.tables.io.Locations;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
 import io.trino.parquet.ParquetReaderOptions;
@@ -47,7 +46,7 @@ final class ParquetPageSource implements PageSource {
   private final ParquetReader reader;
 
   ParquetPageSource(
-      Locations locations,
+      ParquetFiles files,
       ScanSource.File file,
       Footer footer,
       List<BlockMetadata> rowGroups,
@@ -61,9 +60,7 @@ final class ParquetPageSource implements PageSource {
             .withMaxReadBlockSize(DataSize.ofBytes(PAGE_BYTES))
             .withMaxReadBlockRowCount(rowsInPage(rowGroups))
             .build();
-    source =
-        new StoreDataSource(
-            locations.resolve(file.uri()).open(), file, footer.checksums(), options);
+    source = files.open(file, footer);
     try {
       Map<List<String>, ColumnDescriptor> descriptors =
           ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());

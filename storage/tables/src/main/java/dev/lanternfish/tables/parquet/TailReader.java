@@ -1,21 +1,37 @@
 package dev.lanternfish.tables.parquet;
 
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.io.RangeCache;
+import io.airlift.slice.Slice;
 
 /** Reads a file's end once, so that its checksums and its footer cost one request together. */
 final class TailReader implements ObjectStore.Reader {
   private static final int TAIL_BYTES = StoreDataSource.FOOTER_READ_BYTES + Checksums.BLOCK_BYTES;
 
   private final ObjectStore.Reader file;
-  private final byte[] tail;
+  private final RangeCache cache;
+  private final String key;
   private final long start;
+  private final Slice tail;
+  private final boolean cached;
 
   /** The file stays the caller's to close. */
-  TailReader(ObjectStore.Reader file, long size) {
+  TailReader(ObjectStore.Reader file, long size, RangeCache cache, String key) {
     this.file = file;
-    tail = new byte[(int) Math.min(size, TAIL_BYTES)];
-    start = size - tail.length;
-    file.readFully(start, tail, 0, tail.length);
+    this.cache = cache;
+    this.key = key;
+    int length = (int) Math.min(size, TAIL_BYTES);
+    start = size - length;
+    Slice found = cache.get(key, start, length);
+    cached = found != null;
+    tail = found != null ? found : Checksums.readUnverified(file, start, length);
+  }
+
+  /** To be called once the footer has proved sound. */
+  void keep() {
+    if (!cached) {
+      cache.put(key, start, tail);
+    }
   }
 
   @Override
@@ -23,7 +39,7 @@ final class TailReader implements ObjectStore.Reader {
     if (position < start) {
       file.readFully(position, buffer, offset, length);
     } else {
-      System.arraycopy(tail, (int) (position - start), buffer, offset, length);
+      tail.getBytes((int) (position - start), buffer, offset, length);
     }
   }
 

@@ -1,0 +1,81 @@
+package dev.lanternfish.scheduler.statement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.tables.Split;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scan's splits, dealt so that a file goes to the worker that has it cached. Each file has a home
+ * by rendezvous hashing of the workers' names, on which all coordinators agree, and which changes
+ * for few files when a worker comes or goes. No worker waits: one that has read its own splits
+ * takes from the worker with most left.
+ */
+final class SplitQueue {
+  private final Map<String, ArrayDeque<Split>> byHome = new HashMap<>();
+  private int size;
+
+  /** With one home, the splits keep their order for every reader. */
+  SplitQueue(List<Split> splits, List<Peer> homes) {
+    long[] names = homes.stream().mapToLong(home -> hash(home.name())).toArray();
+    Map<String, String> homeOfFile = new HashMap<>();
+    for (Split split : splits) {
+      String home =
+          homeOfFile.computeIfAbsent(
+              split.file().uri(), uri -> homes.get(highest(names, hash(uri))).name());
+      byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
+    }
+    size = splits.size();
+  }
+
+  private static long hash(String text) {
+    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
+  }
+
+  private static int highest(long[] names, long file) {
+    int best = 0;
+    for (int i = 1; i < names.length; i++) {
+      if (HashCommon.murmurHash3(names[i] ^ file) > HashCommon.murmurHash3(names[best] ^ file)) {
+        best = i;
+      }
+    }
+    return best;
+  }
+
+  @Nullable Split poll(Peer reader) {
+    if (size == 0) {
+      return null;
+    }
+    size--;
+    ArrayDeque<Split> own = byHome.get(reader.name());
+    if (own != null && !own.isEmpty()) {
+      return own.remove();
+    }
+    ArrayDeque<Split> longest =
+        Collections.max(byHome.values(), Comparator.comparingInt(ArrayDeque::size));
+    // From the far end, so that the same few files are shared from one scan to the next.
+    return byHome.size() == 1 ? longest.removeFirst() : longest.removeLast();
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  void clear() {
+    byHome.clear();
+    size = 0;
+  }
+}
