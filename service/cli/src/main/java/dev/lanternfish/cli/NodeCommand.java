@@ -71,7 +71,7 @@ final class NodeCommand extends ServerCommand {
   @Option(
       names = "--data-disk",
       defaultValue = "${env:LANTERNFISH_DATA_DISK:-8g}",
-      description = "How much of its directory a worker fills with table data from S3. 0m for none.")
+      description = "How much of its directory a node fills with table data from S3. 0m for none.")
   String dataDisk = "";
 
   @Option(

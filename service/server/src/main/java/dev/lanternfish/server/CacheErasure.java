@@ -1,7 +1,6 @@
 package dev.lanternfish.server;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
@@ -13,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the workers delete their copies of the files that are collected. */
+/** Makes the nodes delete their copies of the files that are collected. */
 final class CacheErasure {
   private static final Logger LOG = LoggerFactory.getLogger(CacheErasure.class);
   private static final int KEYS_IN_A_REQUEST = 500;
@@ -34,7 +33,7 @@ final class CacheErasure {
         });
   }
 
-  /** Returns once each worker has answered or failed to. */
+  /** Returns once each node has answered or failed to. */
   static void erase(Rpc rpc, Membership membership, List<String> keys) {
     List<Keys> requests =
         Lists.partition(
@@ -44,20 +43,19 @@ final class CacheErasure {
             .toList();
     CompletableFuture.allOf(
             membership.members().stream()
-                .filter(member -> member.role() == Member.Role.WORKER)
                 .map(member -> ask(rpc, member.peer(), requests))
                 .toArray(CompletableFuture[]::new))
         .join();
   }
 
-  private static CompletableFuture<?> ask(Rpc rpc, Peer worker, List<Keys> requests) {
+  private static CompletableFuture<?> ask(Rpc rpc, Peer node, List<Keys> requests) {
     CompletableFuture<Boolean> asked = CompletableFuture.completedFuture(true);
     for (Keys request : requests) {
-      asked = asked.thenCompose(_ -> rpc.call(worker, ERASE, request));
+      asked = asked.thenCompose(_ -> rpc.call(node, ERASE, request));
     }
     return asked.exceptionally(
         failure -> {
-          LOG.warn("{} may keep copies of collected files for a day: {}", worker, failure.toString());
+          LOG.warn("{} may keep copies of collected files for a day: {}", node, failure.toString());
           return false;
         });
   }

@@ -1,8 +1,5 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.tables.io.RangeCache;
-import dev.lanternfish.tables.io.Location;
-import dev.lanternfish.tables.io.DiskCache;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.cluster.ControlPlane;
@@ -30,6 +27,9 @@ import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.io.DiskCache;
+import dev.lanternfish.tables.io.Location;
+import dev.lanternfish.tables.io.RangeCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -106,7 +106,7 @@ public final class Node implements AutoCloseable {
             ? Catalogs.open(store, Upgrade.of(store))
             : Catalogs.openAndUpgrade(store, Upgrade.of(store));
     RangeCache dataCache =
-        sql == null && Location.isRemote(store)
+        Location.isRemote(store)
             ? own(new DiskCache(directory.data(), config.dataDiskBytes()))
             : RangeCache.NONE;
     Storage storage = own(new Storage(store, s3, dataCache));

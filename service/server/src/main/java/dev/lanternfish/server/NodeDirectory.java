@@ -1,6 +1,5 @@
 package dev.lanternfish.server;
 
-import java.util.List;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 /** A node's own directory, which one process uses at a time. */
 final class NodeDirectory implements AutoCloseable {

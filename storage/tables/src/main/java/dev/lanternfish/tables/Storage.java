@@ -1,7 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.function.Consumer;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.Scan;
@@ -20,6 +18,7 @@ import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.Estimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -30,6 +29,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.iceberg.TableMetadata;
 
 /** A node's access to the rows of tables and files. Thread-safe; methods block. */

@@ -39,7 +39,11 @@ final class Warehouse {
   }
 
   Warehouse(ObjectStore store, S3Settings s3) {
-    storage = new Storage(store, s3);
+    this(store, new Storage(store, s3));
+  }
+
+  Warehouse(ObjectStore store, Storage storage) {
+    this.storage = storage;
     catalog = new Catalog(store);
     tables = new Tables(storage, catalog);
   }

@@ -101,7 +101,8 @@ final class Layout {
     List<Split> splits = statement.splits(fragment);
     if (fragment.placement() == Fragment.Placement.COORDINATOR) {
       List<Peer> self = List.of(statement.node.rpc().self());
-      return new Stage(fragment, kind, size(fragment, 1, 0, 1, splits), self, new SplitQueue(splits, self));
+      return new Stage(
+          fragment, kind, size(fragment, 1, 0, 1, splits), self, new SplitQueue(splits, self));
     }
     int tasks =
         fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());

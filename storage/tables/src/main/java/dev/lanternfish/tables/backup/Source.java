@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.backup;
 
-import dev.lanternfish.tables.io.RangeCache;
 import static java.util.function.Function.identity;
 
 import dev.lanternfish.core.SqlException;
@@ -19,6 +18,7 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;
 import java.util.ArrayList;

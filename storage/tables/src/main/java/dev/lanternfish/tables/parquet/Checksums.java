@@ -1,12 +1,12 @@
 package dev.lanternfish.tables.parquet;
 
-import io.airlift.slice.Slices;
-import io.airlift.slice.Slice;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;

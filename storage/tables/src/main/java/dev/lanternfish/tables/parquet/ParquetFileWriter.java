@@ -6,49 +6,39 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.schema.TableSchema;
-import io.airlift.units.DataSize;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.metadata.ParquetMetadata;
-import io.trino.parquet.writer.ParquetWriter;
-import io.trino.parquet.writer.ParquetWriterOptions;
 import io.trino.spi.Page;
-import io.trino.spi.block.Block;
-import io.trino.spi.type.Type;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Writes pages to one Parquet file. Closing it without {@link #finish} leaves no file. */
 public final class ParquetFileWriter implements AutoCloseable {
   /** A row group is the unit of work, and what a reader or writer holds in memory. */
-  private static final ParquetWriterOptions OPTIONS =
-      ParquetWriterOptions.builder()
-          .setMaxBlockSize(DataSize.of(8, DataSize.Unit.MEGABYTE))
-          .setMaxRowGroupRowCount(128 * 1024)
-          .setMaxPageSize(DataSize.of(256, DataSize.Unit.KILOBYTE))
-          .setUseDeltaLengthByteArrayEncoding(false)
-          .build();
+  private static final long ROW_GROUP_BYTES = 8 << 20;
+
+  private static final int ROW_GROUP_ROWS = 128 << 10;
 
   /** The writer ends pages only between the pieces that it is given. */
   private static final long PIECE_BYTES = 256 << 10;
 
   private final ObjectStore.Upload upload;
   private final ChecksummingStream out;
-  private final List<BlockConversion> conversions = new ArrayList<>();
-  private final ParquetWriter writer;
+  private final FileLayout layout;
+  private final List<RowGroupEncoder.Column> columns = new ArrayList<>();
+  private @Nullable RowGroupEncoder rowGroup;
 
   /** Writes a file on a local disk, making its directory if need be. */
   public static ParquetFileWriter create(Path file, List<Column> columns) {
@@ -60,8 +50,6 @@ public final class ParquetFileWriter implements AutoCloseable {
 
   public ParquetFileWriter(ObjectStore.Upload upload, TableSchema schema) {
     this.upload = upload;
-    Types.MessageTypeBuilder message = Types.buildMessage();
-    Map<List<String>, Type> written = new HashMap<>();
     Set<String> names = new HashSet<>();
     for (int i = 0; i < schema.columns().size(); i++) {
       NestedField field = schema.field(i);
@@ -71,43 +59,49 @@ public final class ParquetFileWriter implements AutoCloseable {
         name += "_";
       }
       Encoding encoding = Encoding.of(schema.type(i));
-      conversions.add(encoding.conversion());
       if (field.type().isListType()) {
         PrimitiveType element =
             encoding.stored().id(field.type().asListType().elementId()).named("element");
-        message.addField(Types.optionalList().element(element).id(field.fieldId()).named(name));
-        written.put(List.of(name, "list", "element"), encoding.written());
+        columns.add(
+            new RowGroupEncoder.Column(
+                Types.optionalList().element(element).id(field.fieldId()).named(name),
+                List.of(name, "list", "element"),
+                encoding));
       } else {
-        message.addField(encoding.stored().id(field.fieldId()).named(name));
-        written.put(List.of(name), encoding.written());
+        columns.add(
+            new RowGroupEncoder.Column(
+                encoding.stored().id(field.fieldId()).named(name), List.of(name), encoding));
       }
     }
     out = new ChecksummingStream(upload);
-    writer =
-        new ParquetWriter(
-            out,
-            message.named("table"),
-            written,
-            OPTIONS,
-            CompressionCodec.ZSTD,
-            "483",
-            Optional.empty(),
-            Optional.empty());
+    layout = new FileLayout(out);
   }
 
   public void append(Page page) {
     int rows = page.getPositionCount();
     int step =
         Math.clamp(rows * PIECE_BYTES / Math.max(1, page.getSizeInBytes()), 1, Math.max(1, rows));
-    for (int start = 0; start < rows; start += step) {
-      Page piece = page.getRegion(start, Math.min(step, rows - start));
-      Block[] blocks = new Block[conversions.size()];
-      Arrays.setAll(blocks, channel -> conversions.get(channel).apply(piece.getBlock(channel)));
-      try {
-        writer.write(new Page(piece.getPositionCount(), blocks));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+    try {
+      for (int start = 0; start < rows; ) {
+        if (rowGroup == null) {
+          rowGroup = new RowGroupEncoder(columns);
+        }
+        int count = Math.min(Math.min(step, rows - start), ROW_GROUP_ROWS - rowGroup.rows());
+        rowGroup.append(page.getRegion(start, count));
+        start += count;
+        if (rowGroup.rows() == ROW_GROUP_ROWS || rowGroup.bytes() >= ROW_GROUP_BYTES) {
+          endRowGroup();
+        }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void endRowGroup() throws IOException {
+    if (rowGroup != null) {
+      layout.add(rowGroup.finish(), rowGroup.rows());
+      rowGroup = null;
     }
   }
 
@@ -117,16 +111,19 @@ public final class ParquetFileWriter implements AutoCloseable {
   }
 
   public long retainedBytes() {
-    return writer.getRetainedBytes() + upload.retainedBytes();
+    return (rowGroup == null ? 0 : rowGroup.retainedBytes())
+        + layout.retainedBytes()
+        + upload.retainedBytes();
   }
 
   /** Makes the file durable and visible. */
   public Footer finish() {
     try {
-      writer.close();
+      endRowGroup();
+      FileMetaData footer = RowGroupEncoder.emptyFooter(columns);
+      layout.finish(footer);
       return Footer.of(
-          new ParquetMetadata(
-              writer.getFileMetaData(), new ParquetDataSourceId("new file"), Optional.empty()),
+          new ParquetMetadata(footer, new ParquetDataSourceId("new file"), Optional.empty()),
           Optional.of(out.finish()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.tables.io.RangeCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
@@ -13,6 +12,7 @@ import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.RangeCache;
 import io.trino.parquet.ParquetReaderOptions;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.reader.MetadataReader;
@@ -65,8 +65,7 @@ public final class ParquetFiles {
 
   StoreDataSource open(ScanSource.File file, Footer footer) {
     Location location = locations.resolve(file.uri());
-    return new StoreDataSource(
-        location.open(), location, file, footer.checksums(), cacheFor(file));
+    return new StoreDataSource(location.open(), location, file, footer.checksums(), cacheFor(file));
   }
 
   /** Only a table's files are certain never to change under their names. */

@@ -1,0 +1,71 @@
+package dev.lanternfish.scheduler.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.Split;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SplitQueueTest {
+  private final Random random = new Random(1);
+  private final List<Split> splits =
+      IntStream.range(0, 4_000)
+          .mapToObj(i -> Split.whole(new ScanSource.File("s3://lake/" + i, 1, 0), 1))
+          .toList();
+
+  private static List<Peer> workers(int count) {
+    return IntStream.range(0, count).mapToObj(i -> new Peer("worker-" + i, i, "h", i)).toList();
+  }
+
+  /** Who reads each split, when the workers ask in a new order in each round. */
+  private Map<Split, Peer> scan(List<Peer> workers) {
+    List<Peer> order = new ArrayList<>(workers);
+    Collections.shuffle(order, random);
+    SplitQueue queue = new SplitQueue(splits, order);
+    Map<Split, Peer> readers = new HashMap<>();
+    while (!queue.isEmpty()) {
+      Collections.shuffle(order, random);
+      for (Peer worker : order) {
+        if (queue.poll(worker) instanceof Split split) {
+          assertThat(readers.put(split, worker)).isNull();
+        }
+      }
+    }
+    assertThat(readers).hasSameSizeAs(splits);
+    return readers;
+  }
+
+  @Test
+  void mostFilesGoToTheSameWorkerAgainEvenAfterOneHasLeft() {
+    Map<Split, Peer> first = scan(workers(80));
+    Map<Split, Peer> second = scan(workers(79));
+
+    assertThat(splits.stream().filter(split -> first.get(split).equals(second.get(split))).count())
+        .isGreaterThan(3_600);
+  }
+
+  @Test
+  void oneWorkerGetsEverySplitIfNoOtherAsks() {
+    assertThat(all(new SplitQueue(splits, workers(8)), workers(1).getFirst()))
+        .containsExactlyInAnyOrderElementsOf(splits);
+  }
+
+  @Test
+  void withOneHomeAnotherReaderGetsThemInOrder() {
+    assertThat(all(new SplitQueue(splits, workers(1)), workers(2).getLast())).isEqualTo(splits);
+  }
+
+  private static List<Split> all(SplitQueue queue, Peer reader) {
+    return Stream.generate(() -> queue.poll(reader)).takeWhile(Objects::nonNull).toList();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.lanternfish.tables.parquet;
+
+import io.airlift.slice.Slice;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+
+/** One column of one row group, encoded. Its offsets mean nothing until it is placed. */
+record Chunk(ColumnMetaData metadata, List<Slice> bytes) {
+  long size() {
+    return metadata.getTotal_compressed_size();
+  }
+
+  static long start(ColumnMetaData metadata) {
+    return metadata.isSetDictionary_page_offset()
+        ? metadata.getDictionary_page_offset()
+        : metadata.getData_page_offset();
+  }
+
+  void moveTo(long position) {
+    metadata.setData_page_offset(metadata.getData_page_offset() - start(metadata) + position);
+    if (metadata.isSetDictionary_page_offset()) {
+      metadata.setDictionary_page_offset(position);
+    }
+  }
+
+  /** For one that is kept while the buffer that it shares is not. */
+  Chunk copy() {
+    return new Chunk(metadata, bytes.stream().map(Slice::copy).toList());
+  }
+}

@@ -1,0 +1,143 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.T;
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.column;
+import static dev.lanternfish.tables.Warehouse.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.tables.io.DiskCache;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CachedScanTest {
+  @TempDir Path directory;
+  private final CountingStore store = new CountingStore();
+  private final List<List<Object>> rows = rows(1);
+  private DiskCache cache;
+  private Warehouse warehouse;
+
+  private static List<List<Object>> rows(int seed) {
+    Random random = new Random(seed);
+    return LongStream.range(0, 30_000)
+        .mapToObj(id -> row(random.nextLong(), "text " + random.nextInt()))
+        .toList();
+  }
+
+  @BeforeEach
+  void load() {
+    cache = new DiskCache(directory, 64 << 20);
+    warehouse = withoutFooters();
+    create(rows);
+  }
+
+  private void create(List<List<Object>> content) {
+    warehouse.create("", column("id", SqlType.BIGINT), column("body", SqlType.TEXT));
+    warehouse.insert(content);
+  }
+
+  private Warehouse withoutFooters() {
+    return new Warehouse(store, new Storage(store, S3Settings.NONE, cache));
+  }
+
+  private int readsOfAScan() {
+    return store.readsOf(() -> assertThat(withoutFooters().read()).isEqualTo(rows));
+  }
+
+  private List<Path> copies() {
+    return Arrays.stream(directory.toFile().listFiles()).map(File::toPath).sorted().toList();
+  }
+
+  private String dataFile() {
+    return store.list("tables/").stream()
+        .map(ObjectStore.Listed::key)
+        .filter(key -> key.endsWith(".parquet"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  @Test
+  void aSecondScanOfAnyOfTheColumnsAsksTheStoreForNothing() {
+    assertThat(readsOfAScan()).isEqualTo(2);
+
+    assertThat(readsOfAScan()).isZero();
+    Scan bodies = new Scan(warehouse.table().source(), List.of(1), null);
+    assertThat(store.readsOf(() -> warehouse.read(bodies))).isZero();
+  }
+
+  @Test
+  void aCopyThatIsChangedCutSwappedOrGoneIsReadFromTheStoreAgain() throws IOException {
+    Random random = new Random(1);
+    readsOfAScan();
+    for (int round = 0; round < 24; round++) {
+      List<Path> copies = copies();
+      Path victim = copies.get(random.nextInt(copies.size()));
+      byte[] bytes = Files.readAllBytes(victim);
+      switch (round % 4) {
+        case 0 -> {
+          bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+          Files.write(victim, bytes);
+        }
+        case 1 -> Files.write(victim, Arrays.copyOf(bytes, bytes.length - 1));
+        case 2 ->
+            Files.write(
+                victim,
+                Files.readAllBytes(copies.get((copies.indexOf(victim) + 1) % copies.size())));
+        default -> Files.delete(victim);
+      }
+
+      assertThat(readsOfAScan()).isEqualTo(1);
+      assertThat(readsOfAScan()).isZero();
+      assertThat(copies()).hasSameSizeAs(copies);
+    }
+  }
+
+  @Test
+  void damagedBytesFromTheStoreAreNotKept() {
+    String key = dataFile();
+    byte[] sound = store.get(key).orElseThrow();
+    for (int position : new int[] {sound.length - 200, 1_000}) {
+      byte[] damaged = sound.clone();
+      damaged[position] ^= 1;
+      store.put(key, damaged);
+      assertFails(() -> withoutFooters().read(), SqlState.DATA_CORRUPTED, key);
+    }
+
+    store.put(key, sound);
+
+    assertThat(withoutFooters().read()).isEqualTo(rows);
+  }
+
+  @Test
+  void aTableThatIsCreatedAgainShowsItsNewRows() {
+    warehouse.read();
+    warehouse.commit(transaction -> transaction.drop(T));
+
+    create(rows(2));
+
+    assertThat(warehouse.read()).isEqualTo(rows(2));
+  }
+
+  @Test
+  void filesThatOthersCanReplaceAreNotKept() {
+    store.put("imports/a.parquet", store.get(dataFile()).orElseThrow());
+
+    assertThat(warehouse.read(warehouse.files("parquet", store.uri("imports/a.parquet"))))
+        .isEqualTo(rows);
+    assertThat(copies()).isEmpty();
+  }
+}
