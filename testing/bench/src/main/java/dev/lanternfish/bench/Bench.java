@@ -9,6 +9,7 @@ import dev.lanternfish.bench.job.NightBench;
 import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.WaitingBench;
+import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       JobBench.class,
       ShapesBench.class,
       ProxyBench.class,
+      WholeTableBench.class,
       NightBench.class,
       EmbeddingsBench.class,
       StorageBench.class,

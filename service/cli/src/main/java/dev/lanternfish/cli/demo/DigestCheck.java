@@ -26,8 +26,18 @@ public record DigestCheck(long rows, long distinctRequests, long labels, long di
    * @throws IllegalStateException naming the first ticket that is wrong
    */
   public static DigestCheck of(OvernightJob job, Sql sql, String table) throws SQLException {
-    long first = job.tickets().firstOfLastMonth();
-    int count = Math.toIntExact(job.tickets().rows() - first);
+    return ofPart(job, sql, table, 0, 1);
+  }
+
+  /** Checks one of so many equal ranges of ids. The outer ranges take in any ids beyond them. */
+  public static DigestCheck ofPart(OvernightJob job, Sql sql, String table, int part, int parts)
+      throws SQLException {
+    long all = job.tickets().rows() - job.firstId();
+    long first = job.firstId() + all * part / parts;
+    long end = job.firstId() + all * (part + 1) / parts;
+    int count = Math.toIntExact(end - first);
+    String range =
+        (part == 0 ? "true" : "id >= " + first) + (part == parts - 1 ? "" : " AND id < " + end);
     BitSet seen = new BitSet(count);
     long[] requests = new long[count];
     LongAdder labels = new LongAdder();
@@ -35,13 +45,13 @@ public record DigestCheck(long rows, long distinctRequests, long labels, long di
     sql.connection().setAutoCommit(false);
     try (Statement statement = sql.connection().createStatement()) {
       statement.setFetchSize(FETCH_ROWS);
-      ResultSet result = statement.executeQuery("SELECT id, result FROM " + table);
+      ResultSet result = statement.executeQuery("SELECT id, result FROM " + table + " WHERE " + range);
       long[] ids = new long[FETCH_ROWS];
       String[] answers = new String[FETCH_ROWS];
       for (int fetched = FETCH_ROWS; fetched == FETCH_ROWS; ) {
         for (fetched = 0; fetched < FETCH_ROWS && result.next(); fetched++) {
           long id = result.getLong(1);
-          checkState(id >= first && id - first < count, "ticket %s is not of last month", id);
+          checkState(id >= first && id - first < count, "ticket %s is not one of the job's", id);
           checkState(!seen.get((int) (id - first)), "ticket %s is there twice", id);
           seen.set((int) (id - first));
           ids[fetched] = id;

@@ -17,9 +17,16 @@ import java.util.stream.Collectors;
  * rest of that month.
  *
  * @param source the table, or the call of read_parquet, that holds the tickets
- * @param openOnly leaves out the tickets that are not open
  */
-public record OvernightJob(Tickets tickets, String source, boolean openOnly, Variant variant) {
+public record OvernightJob(Tickets tickets, String source, Extent extent, Variant variant) {
+  /** The tickets that it takes. */
+  public enum Extent {
+    LAST_MONTH,
+    OPEN_OF_LAST_MONTH,
+    /** Every ticket is classified, by the model {@code bulk}, and none is summarised. */
+    WHOLE_TABLE
+  }
+
   /**
    * How the job is written, and how the fake model is set to answer it.
    *
@@ -36,7 +43,7 @@ public record OvernightJob(Tickets tickets, String source, boolean openOnly, Var
   static final List<String> LABELS = List.of("billing", "delivery", "damage", "account", "other");
 
   public OvernightJob(Tickets tickets) {
-    this(tickets, "tickets", false, Variant.PLAIN);
+    this(tickets, "tickets", Extent.LAST_MONTH, Variant.PLAIN);
   }
 
   /**
@@ -45,9 +52,13 @@ public record OvernightJob(Tickets tickets, String source, boolean openOnly, Var
   public static void defineModel(Sql sql, URI url, String gatewayOptions, int packRows)
       throws SQLException {
     sql.run("CREATE GATEWAY main WITH (url = %s, %s)".formatted(Sql.literal(url), gatewayOptions));
+    addModel(sql, "small", packRows);
+  }
+
+  public static void addModel(Sql sql, String name, int packRows) throws SQLException {
     sql.run(
-        "CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60, pack_rows = %d)"
-            .formatted(packRows));
+        "CREATE MODEL %s WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60, pack_rows = %d)"
+            .formatted(name, packRows));
   }
 
   /** Writes the tickets as files, and returns the SQL that reads them. */
@@ -74,35 +85,48 @@ public record OvernightJob(Tickets tickets, String source, boolean openOnly, Var
   }
 
   public String statement(String target) {
+    String labels =
+        "ARRAY[%s]%s"
+            .formatted(
+                LABELS.stream().map(Sql::literal).collect(Collectors.joining(", ")),
+                variant.agreement < 1 ? ", agreement => " + variant.agreement : "");
+    if (extent == Extent.WHOLE_TABLE) {
+      return "CREATE TABLE %s AS SELECT id, ai_classify(body, %s, model => 'bulk') AS result FROM %s"
+          .formatted(target, labels, source);
+    }
     return """
         CREATE TABLE %s AS
         SELECT id,%s
                CASE WHEN status = 'open' AND category = 'refund' THEN ai_summarize(body)
-                    ELSE ai_classify(body, ARRAY[%s]%s)
+                    ELSE ai_classify(body, %s)
                END AS result
         FROM %s
         WHERE created_at >= '%s' AND created_at < '%s'%s"""
         .formatted(
             target,
             variant.joined ? " region," : "",
-            LABELS.stream().map(Sql::literal).collect(Collectors.joining(", ")),
-            variant.agreement < 1 ? ", agreement => " + variant.agreement : "",
+            labels,
             source + (variant.joined ? " JOIN accounts ON account = customer_id % 1000" : ""),
             tickets.lastMonth().atDay(1),
             tickets.lastMonth().plusMonths(1).atDay(1),
-            openOnly ? " AND status = 'open'" : "");
+            extent == Extent.OPEN_OF_LAST_MONTH ? " AND status = 'open'" : "");
   }
 
-  /** What the job must make of a ticket of last month. */
+  /** Its tickets' ids run from this one to the last. */
+  public long firstId() {
+    return extent == Extent.WHOLE_TABLE ? 0 : tickets.firstOfLastMonth();
+  }
+
+  /** What the job must make of one of its tickets. */
   record Expected(String result, boolean isLabel, long requestFingerprint) {}
 
   boolean includes(Ticket ticket) {
-    return !openOnly || ticket.isOpen();
+    return extent != Extent.OPEN_OF_LAST_MONTH || ticket.isOpen();
   }
 
   Expected expected(Ticket ticket) {
     Answers answers = Answers.to(ticket.body());
-    if (ticket.isOpen() && ticket.category().equals("refund")) {
+    if (extent != Extent.WHOLE_TABLE && ticket.isOpen() && ticket.category().equals("refund")) {
       return new Expected(answers.text(variant.answerTokens), false, answers.fingerprint());
     }
     String label =

@@ -114,7 +114,12 @@ final class Analysts {
       user.get();
     }
     threads.close();
-    return new Waits(List.copyOf(queries), retried);
+    return waitsAfter(0);
+  }
+
+  /** Of the queries that have ended, but for the first so many. */
+  Waits waitsAfter(int first) {
+    return new Waits(queries.stream().skip(first).toList(), retried);
   }
 
   private boolean work(String user, Sql first) throws SQLException, InterruptedException {

@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class Rig implements AutoCloseable {
   final FakeModelClient gateway;
   final OvernightJob job;
+  final String password;
 
   private final RigOptions options;
   private final ScratchCluster scratch = new ScratchCluster();
   private final @Nullable FakeModelProcess ownGateway;
   private final String url;
-  private final String password;
 
   Rig(RigOptions options) throws IOException, InterruptedException, SQLException {
     this.options = options;
@@ -75,7 +75,7 @@ final class Rig implements AutoCloseable {
     }
     job =
         options.prepared
-            ? new OvernightJob(options.tickets(), "tickets", false, options.variant())
+            ? new OvernightJob(options.tickets(), "tickets", options.extent, options.variant())
             : prepare();
   }
 
@@ -109,10 +109,10 @@ final class Rig implements AutoCloseable {
         OvernightJob.loadAccounts(sql);
       }
       if (tickets.placement() == Tickets.Placement.ONE_HOT_FILE) {
-        return new OvernightJob(tickets, files, true, options.variant());
+        return new OvernightJob(tickets, files, OvernightJob.Extent.OPEN_OF_LAST_MONTH, options.variant());
       }
       OvernightJob.load(sql, files);
-      return new OvernightJob(tickets, "tickets", false, options.variant());
+      return new OvernightJob(tickets, "tickets", options.extent, options.variant());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.job;
 
+import dev.lanternfish.cli.demo.OvernightJob.Extent;
 import dev.lanternfish.cli.demo.OvernightJob.Variant;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.server.NodeMemory;
@@ -111,6 +112,8 @@ public final class RigOptions {
 
   @Option(names = "--keep-logs", description = "A directory to copy the local nodes' logs to.")
   @Nullable Path keepLogs;
+
+  Extent extent = Extent.LAST_MONTH;
 
   Tickets tickets() {
     return new Tickets(
