@@ -13,6 +13,12 @@ public record Window(
     PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions)
     implements PlanNode.Unary {
   /**
+   * A function that only the planner calls. It divides the texts that pass its filter into arrays
+   * of under a megabyte, and gives each at one row, in order. Other rows get NULL.
+   */
+  public static final String TEXT_PARTS = "text_parts";
+
+  /**
    * A window function or an aggregate, under PostgreSQL's name.
    *
    * @param filter an aggregate's boolean column; rows where it is not true are left out

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.calls.StreamLargeGroups;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -203,6 +204,7 @@ public final class Planner {
         everywhere(RaiseCostlyExists::apply),
         everywhere(rel -> OrderJoins.apply(rel, estimator)),
         everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
+        everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),
         everywhere(SkipUnjoinedGroups::apply),
         // The calls take their places last, so no other rule can move work above them.
         rel ->

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.core.model.Chunking;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.model.Answer;
@@ -20,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  * order of the texts, and is asked for all at once.
  */
 final class GroupReduction {
-  private static final int CHUNK_CHARACTERS = 12_000;
   private static final int MOST_LEVELS = 32;
   private static final int SHORTEST_PIECE = 256;
-  private static final String SEPARATOR = "\n\n";
 
   private final Function<Slice, CompletableFuture<Answer>> ask;
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
@@ -33,11 +32,16 @@ final class GroupReduction {
     this.ask = ask;
   }
 
+  /** A NULL among the texts stands for a part of a large group, whose own reduction failed. */
   static CompletableFuture<Answer> start(
       List<?> texts, Function<Slice, CompletableFuture<Answer>> ask) {
+    if (texts.stream().anyMatch(Objects::isNull)) {
+      return completedFuture(
+          new Answer.RowFailure(Answer.Reason.INVALID_INPUT, "a part of the group has no answer"));
+    }
     GroupReduction reduction = new GroupReduction(ask);
     reduction.result.whenComplete((_, _) -> reduction.open.forEach(each -> each.cancel(false)));
-    reduction.reduce(texts.stream().filter(Objects::nonNull).map(String.class::cast).toList(), 1);
+    reduction.reduce(texts.stream().map(String.class::cast).toList(), 1);
     return reduction.result;
   }
 
@@ -63,14 +67,12 @@ final class GroupReduction {
   private static List<List<String>> chunks(List<String> texts, int fewest) {
     List<List<String>> chunks = new ArrayList<>();
     int start = 0;
-    long characters = 0;
+    Chunking chunking = new Chunking(fewest);
     for (int i = 0; i < texts.size(); i++) {
-      if (i - start >= fewest && characters + texts.get(i).length() > CHUNK_CHARACTERS) {
+      if (chunking.breaksBefore(texts.get(i))) {
         chunks.add(texts.subList(start, i));
         start = i;
-        characters = 0;
       }
-      characters += texts.get(i).length() + SEPARATOR.length();
     }
     chunks.add(texts.subList(start, texts.size()));
     return chunks;
@@ -88,7 +90,7 @@ final class GroupReduction {
     if (result.isDone()) {
       return new CompletableFuture<>();
     }
-    CompletableFuture<Answer> asked = ask.apply(Slices.utf8Slice(String.join(SEPARATOR, chunk)));
+    CompletableFuture<Answer> asked = ask.apply(Slices.utf8Slice(String.join(Chunking.SEPARATOR, chunk)));
     open.add(asked);
     if (result.isDone()) {
       asked.cancel(false);

@@ -52,6 +52,7 @@ interface WindowFunction {
                   row.rows().value(arguments.getFirst(), row.partitionStart()),
                   row.number() - row.partitionStart(),
                   row.partitionSize());
+      case Window.TEXT_PARTS -> new TextParts(call, row);
       case "lag" -> new Shifted(arguments, row, -1);
       case "lead" -> new Shifted(arguments, row, 1);
       case "first_value", "last_value", "nth_value" -> new FrameValue(call, row, frames);

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -23,7 +24,7 @@ import java.util.Map;
  * </pre>
  */
 public final class LiftCalls {
-  private final Map<Term, CallSite> sites = new HashMap<>();
+  private final Map<Object, CallSite> sites = new HashMap<>();
 
   /**
    * A relation without calls in its terms.
@@ -78,7 +79,7 @@ public final class LiftCalls {
             input.answers,
             call ->
                 sites.computeIfAbsent(
-                    call,
+                    siteKey(call),
                     _ ->
                         new CallSite(
                             sites.size(), call.function(), call.model(), call.agreement(), null)));
@@ -92,6 +93,13 @@ public final class LiftCalls {
     return new Lifted(
         Rels.withInput(answered, chain.over(rows)),
         node instanceof Rel.Aggregate ? Map.of() : chain.answers());
+  }
+
+  /** The parts of a large group and the group itself are asked about at one site. */
+  private static Object siteKey(Term.ModelAnswer call) {
+    return call.function() == ModelFunction.AGGREGATE
+        ? List.of(call.model(), call.occurrence(), call.arguments().stream().skip(1).toList())
+        : call;
   }
 
   /**

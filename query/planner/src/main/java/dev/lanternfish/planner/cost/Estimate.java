@@ -49,6 +49,13 @@ public record Estimate(double rows, Map<Variable, Values> columns) {
       double min,
       double max,
       Map<String, Double> shares) {
+    static final Values NULLS =
+        new Values(1, Basis.GUESS, 1, 1, 0, Double.NaN, Double.NaN, Map.of());
+
+    public boolean isAlwaysNull() {
+      return nullFraction == 1;
+    }
+
     /** Values that no table's statistics describe. */
     static Values derived(double distinct, double tableRows, double bytes) {
       return new Values(

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.cost;
 
+import dev.lanternfish.plan.Window;
+import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
@@ -222,7 +224,11 @@ public final class Estimator {
   private Estimate ofWindow(Rel.Window window) {
     Estimate input = of(window.input());
     if (!RowNumbers.areAllOf(window)) {
-      return input;
+      // The parts' calls count as their group's.
+      return input.with(
+          window.calls().stream()
+              .filter(call -> call.function().equals(Window.TEXT_PARTS))
+              .collect(Collectors.toMap(Rel.WindowValue::variable, _ -> Estimate.Values.NULLS)));
     }
     double size = Math.max(1, input.rows() / Math.max(1, input.distinct(window.partitionBy())));
     return input.with(
@@ -258,8 +264,8 @@ public final class Estimator {
     aggregate.keys().forEach(key -> columns.put(key.variable(), input.of(key.value())));
     for (Rel.AggregateValue call : aggregate.calls()) {
       if (call.function().endsWith("_agg")) {
-        double bytes =
-            input.of(call.arguments().getFirst()).bytes() * input.rows() / Math.max(groups, 1);
+        Estimate.Values each = input.of(call.arguments().getFirst());
+        double bytes = each.bytes() * (1 - each.nullFraction()) * input.rows() / Math.max(groups, 1);
         columns.put(
             call.variable(),
             Estimate.Values.derived(Math.max(groups, 1), Math.max(groups, 1), bytes));
@@ -348,7 +354,13 @@ public final class Estimator {
   private Estimate ofCalls(Rel.Calls calls) {
     List<Term> predicates =
         calls.steps().stream().map(Rel.CallStep::keep).filter(Objects::nonNull).toList();
-    return filtered(of(calls.input()), Logic.and(predicates));
+    Estimate input = of(calls.input());
+    Map<Variable, Estimate.Values> unasked =
+        calls.steps().stream()
+            .flatMap(step -> step.calls().stream())
+            .filter(call -> input.of(call.arguments().getFirst()).isAlwaysNull())
+            .collect(Collectors.toMap(Rel.CallValue::answer, _ -> Estimate.Values.NULLS));
+    return filtered(input.with(unasked), Logic.and(predicates));
   }
 
   private static double generatedRows(Rel.Generator generator) {

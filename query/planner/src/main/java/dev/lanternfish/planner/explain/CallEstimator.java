@@ -74,7 +74,7 @@ public final class CallEstimator {
           call.site(), shared ? tally.distinct(share) : tally.rows() * share, tally.bytesPerRow());
     }
     Estimate input = estimator.of(rel);
-    double rows = input.rows() * share;
+    double rows = input.of(call.arguments().getFirst()).isAlwaysNull() ? 0 : input.rows() * share;
     double asked =
         rows
             * Selectivity.of(call.guard(), input)
