@@ -79,7 +79,11 @@ final class DemoCommand implements Callable<Integer> {
       String table, Tickets tickets, double agreement, Sql sql, FakeModelClient gateway)
       throws SQLException, InterruptedException {
     OvernightJob job =
-        new OvernightJob(tickets, "tickets", OvernightJob.Extent.LAST_MONTH, new Variant(false, agreement, Variant.HARD, 0));
+        new OvernightJob(
+            tickets,
+            "tickets",
+            OvernightJob.Extent.LAST_MONTH,
+            new Variant(false, agreement, Variant.HARD, 0));
     String submit = "SUBMIT JOB " + table + " AS\n" + job.statement(table);
     System.out.println("\n" + submit + ";\n");
     ProgressBar bar = new ProgressBar(job.tickets().rows() - job.tickets().firstOfLastMonth());

@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.core.model.Chunking;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Chunking;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
@@ -90,7 +90,8 @@ final class GroupReduction {
     if (result.isDone()) {
       return new CompletableFuture<>();
     }
-    CompletableFuture<Answer> asked = ask.apply(Slices.utf8Slice(String.join(Chunking.SEPARATOR, chunk)));
+    CompletableFuture<Answer> asked =
+        ask.apply(Slices.utf8Slice(String.join(Chunking.SEPARATOR, chunk)));
     open.add(asked);
     if (result.isDone()) {
       asked.cancel(false);

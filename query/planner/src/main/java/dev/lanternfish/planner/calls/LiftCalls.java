@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;

@@ -74,8 +74,8 @@ public final class SkipDroppedGroups {
     Rel result = rel;
     for (Rel node : Rels.nodes(rel)) {
       if (((node instanceof Rel.Aggregate || node instanceof Rel.Window)
-          && Rels.hasCalls(node)
-          && Rels.hasCalls(PruneUnused.apply(node, Rels.defined(node))))
+              && Rels.hasCalls(node)
+              && Rels.hasCalls(PruneUnused.apply(node, Rels.defined(node))))
           || StreamLargeGroups.applies(node, rel, estimator)) {
         List<Rel> path = pathTo(Rels.defined(node), result);
         result = new SkipDroppedGroups(path, (Rel.Unary) path.getLast()).rewrite(estimator);

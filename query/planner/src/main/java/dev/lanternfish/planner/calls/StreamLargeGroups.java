@@ -42,7 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class StreamLargeGroups {
   private static final long LARGE_GROUP_BYTES = 4 << 20;
 
-  /** The rule costs two sorts, but a missed large group fails, so this allows for a bad estimate. */
+  /**
+   * The rule costs two sorts, but a missed large group fails, so this allows for a bad estimate.
+   */
   private static final double SURELY_SMALL_BYTES = 256 << 10;
 
   /** A part's size over that of the longest usual answer. */
@@ -120,7 +122,8 @@ public final class StreamLargeGroups {
   }
 
   /** Of all groups together, since one may hold nearly all. */
-  private static double bytes(Rel.AggregateValue texts, Rel.Aggregate aggregate, Estimator estimator) {
+  private static double bytes(
+      Rel.AggregateValue texts, Rel.Aggregate aggregate, Estimator estimator) {
     Estimate input = estimator.of(aggregate.input());
     return Math.max(input.rows(), estimator.largestScan(aggregate.input()))
         * input.of(texts.arguments().getFirst()).bytes();
@@ -139,10 +142,13 @@ public final class StreamLargeGroups {
                     texts -> {
                       double bytes = bytes(texts, aggregate, estimator);
                       if (bytes > SURELY_SMALL_BYTES
-                          && prompt(call).stream().allMatch(term -> isKnownEarly(term, aggregate))) {
+                          && prompt(call).stream()
+                              .allMatch(term -> isKnownEarly(term, aggregate))) {
                         List<Term> needed =
                             guards.stream()
-                                .map(guard -> guard.stream().filter(one -> isKnownEarly(one, aggregate)))
+                                .map(
+                                    guard ->
+                                        guard.stream().filter(one -> isKnownEarly(one, aggregate)))
                                 .map(guard -> Logic.and(guard.toList()))
                                 .toList();
                         streamed.put(call, groups.stream(call, texts, Logic.or(needed), bytes));
@@ -205,7 +211,8 @@ public final class StreamLargeGroups {
       Rel.WindowValue previous = function("lag", texts.text.type(), List.of(texts.text), null);
       window(texts.order, previous);
       present =
-          Logic.and(List.of(present, Logic.not(Logic.notDistinct(previous.variable(), texts.text))));
+          Logic.and(
+              List.of(present, Logic.not(Logic.notDistinct(previous.variable(), texts.text))));
     }
     Term length = new Term.Call("octet_length", List.of(texts.text), SqlType.INTEGER);
     Rel.WindowValue size = function("sum", SqlType.BIGINT, List.of(length), present);

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.cost;
 
-import dev.lanternfish.plan.Window;
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
@@ -12,6 +10,7 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
+import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the relations of one statement. */
@@ -265,7 +265,8 @@ public final class Estimator {
     for (Rel.AggregateValue call : aggregate.calls()) {
       if (call.function().endsWith("_agg")) {
         Estimate.Values each = input.of(call.arguments().getFirst());
-        double bytes = each.bytes() * (1 - each.nullFraction()) * input.rows() / Math.max(groups, 1);
+        double bytes =
+            each.bytes() * (1 - each.nullFraction()) * input.rows() / Math.max(groups, 1);
         columns.put(
             call.variable(),
             Estimate.Values.derived(Math.max(groups, 1), Math.max(groups, 1), bytes));

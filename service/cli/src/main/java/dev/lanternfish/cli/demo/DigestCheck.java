@@ -45,7 +45,8 @@ public record DigestCheck(long rows, long distinctRequests, long labels, long di
     sql.connection().setAutoCommit(false);
     try (Statement statement = sql.connection().createStatement()) {
       statement.setFetchSize(FETCH_ROWS);
-      ResultSet result = statement.executeQuery("SELECT id, result FROM " + table + " WHERE " + range);
+      ResultSet result =
+          statement.executeQuery("SELECT id, result FROM " + table + " WHERE " + range);
       long[] ids = new long[FETCH_ROWS];
       String[] answers = new String[FETCH_ROWS];
       for (int fetched = FETCH_ROWS; fetched == FETCH_ROWS; ) {

@@ -64,7 +64,8 @@ class LargeGroupsTest {
 
   @Test
   void everyTextCountsInItsPlaceAndSmallGroupsAreAskedAboutAsEver() throws Exception {
-    String query = "SELECT team, count(*), ai_agg(%s, 'On ' || team %s) FROM %s GROUP BY 1 ORDER BY 1";
+    String query =
+        "SELECT team, count(*), ai_agg(%s, 'On ' || team %s) FROM %s GROUP BY 1 ORDER BY 1";
     var first = sql.rows(query.formatted("body", "ORDER BY id", "notes"));
     assertThat(first.get(0)).containsExactly("empty", "1", null);
     assertThat(first.get(1)).startsWith("large", String.valueOf(LARGE + 1)).doesNotContainNull();

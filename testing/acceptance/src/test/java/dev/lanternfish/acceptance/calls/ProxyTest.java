@@ -68,7 +68,11 @@ class ProxyTest {
   @Test
   void theOvernightJobKeepsItsPromiseThroughALostWorkerAndARerunIsFree() throws Exception {
     OvernightJob job =
-        new OvernightJob(TICKETS, "tickets", OvernightJob.Extent.LAST_MONTH, new OvernightJob.Variant(true, 0.9, EASY, 0));
+        new OvernightJob(
+            TICKETS,
+            "tickets",
+            OvernightJob.Extent.LAST_MONTH,
+            new OvernightJob.Variant(true, 0.9, EASY, 0));
     sql.run("SUBMIT JOB night AS " + job.statement("digest"));
     await()
         .atMost(Duration.ofMinutes(1))

@@ -109,7 +109,8 @@ final class Rig implements AutoCloseable {
         OvernightJob.loadAccounts(sql);
       }
       if (tickets.placement() == Tickets.Placement.ONE_HOT_FILE) {
-        return new OvernightJob(tickets, files, OvernightJob.Extent.OPEN_OF_LAST_MONTH, options.variant());
+        return new OvernightJob(
+            tickets, files, OvernightJob.Extent.OPEN_OF_LAST_MONTH, options.variant());
       }
       OvernightJob.load(sql, files);
       return new OvernightJob(tickets, "tickets", options.extent, options.variant());

@@ -65,13 +65,14 @@ public final class WholeTableBench implements Callable<Integer> {
     return 0;
   }
 
-  private void run(Rig rig) throws InterruptedException, SQLException, ExecutionException, IOException {
+  private void run(Rig rig)
+      throws InterruptedException, SQLException, ExecutionException, IOException {
     Analysts.createUsers(rig, analysts);
-    Analysts alone = new Analysts(rig, analysts, ANALYSTS_PAUSE);
+    Analysts alone = new Analysts(rig, analysts, ANALYSTS_PAUSE, 0);
     Thread.sleep(Duration.ofSeconds(idleSeconds));
     System.out.println("analysts alone  " + alone.finish());
 
-    Analysts beside = new Analysts(rig, analysts, ANALYSTS_PAUSE);
+    Analysts beside = new Analysts(rig, analysts, ANALYSTS_PAUSE, 0);
     rig.gateway.reset();
     Duration cpuBefore = rig.cpu();
     FutureTask<Duration> job = new FutureTask<>(() -> rig.runJob(table));
