@@ -37,7 +37,7 @@ public record AggregateFunction(Factory factory, Partial partial, RowOrder order
   /** What the order of a group's rows does to the result. */
   public enum RowOrder {
     IGNORED,
-    /** It can change the rounding, or which of several equally good values is taken. */
+    /** It can change which of several equally good values is taken. */
     INCIDENTAL,
     /** The result lists the rows, so their order shows. */
     KEPT

@@ -52,14 +52,13 @@ public final class Aggregates {
     for (String type : EXACT) {
       add("avg(" + type + ") numeric", BYTES, IGNORED, use -> new ExactSum(use.result(), true));
     }
-    add("sum(float4) float4", RESULT, INCIDENTAL, _ -> new FloatSum(true, false));
-    add("sum(float8) float8", RESULT, INCIDENTAL, _ -> new FloatSum(false, false));
+    add("sum(float4) float4", BYTES, IGNORED, _ -> new FloatSum(true, false));
+    add("sum(float8) float8", BYTES, IGNORED, _ -> new FloatSum(false, false));
     for (String type : List.of("float4", "float8")) {
-      add("avg(" + type + ") float8", BYTES, INCIDENTAL, _ -> new FloatSum(false, true));
+      add("avg(" + type + ") float8", BYTES, IGNORED, _ -> new FloatSum(false, true));
       add(
           "avg(T[]) T[]".replace("T", type),
-          BYTES,
-          INCIDENTAL,
+          BYTES, IGNORED,
           use -> new Folds(_ -> new VectorAverage(use.result())));
     }
     add(
@@ -147,18 +146,18 @@ public final class Aggregates {
         "regr_count(float8, float8) int8",
         BYTES,
         IGNORED,
-        _ -> new Folds(_ -> new Moments(m -> (long) m.n)));
-    ofPairs("covar_pop", m -> m.xy / m.n);
-    ofPairs("covar_samp", m -> m.n < 2 ? null : m.xy / (m.n - 1));
-    ofPairs("corr", m -> m.xx == 0 || m.yy == 0 ? null : m.xy / Math.sqrt(m.xx * m.yy));
-    ofPairs("regr_slope", m -> m.xx == 0 ? null : m.xy / m.xx);
-    ofPairs("regr_intercept", m -> m.xx == 0 ? null : (m.sumY - m.sumX * m.xy / m.xx) / m.n);
-    ofPairs("regr_r2", m -> m.xx == 0 ? null : m.yy == 0 ? 1 : m.xy * m.xy / (m.xx * m.yy));
-    ofPairs("regr_avgx", m -> m.sumX / m.n);
-    ofPairs("regr_avgy", m -> m.sumY / m.n);
-    ofPairs("regr_sxx", m -> m.xx);
-    ofPairs("regr_syy", m -> m.yy);
-    ofPairs("regr_sxy", m -> m.xy);
+        _ -> new Folds(_ -> new Moments(2, m -> m.n)));
+    ofPairs("covar_pop", m -> m.xy() / m.n);
+    ofPairs("covar_samp", m -> m.n < 2 ? null : m.xy() / (m.n - 1));
+    ofPairs("corr", m -> m.xx() == 0 || m.yy() == 0 ? null : m.xy() / Math.sqrt(m.xx() * m.yy()));
+    ofPairs("regr_slope", m -> m.xx() == 0 ? null : m.xy() / m.xx());
+    ofPairs("regr_intercept", m -> m.xx() == 0 ? null : (m.sumY() - m.sumX() * m.xy() / m.xx()) / m.n);
+    ofPairs("regr_r2", m -> m.xx() == 0 ? null : m.yy() == 0 ? 1 : m.xy() * m.xy() / (m.xx() * m.yy()));
+    ofPairs("regr_avgx", m -> m.sumX() / m.n);
+    ofPairs("regr_avgy", m -> m.sumY() / m.n);
+    ofPairs("regr_sxx", m -> m.xx());
+    ofPairs("regr_syy", m -> m.yy());
+    ofPairs("regr_sxy", m -> m.xy());
   }
 
   /** A variance or its root, where the mean takes up {@code lost} degrees of freedom. */
@@ -172,7 +171,7 @@ public final class Aggregates {
     }
     ofMoments(
         name + "(float8) float8",
-        m -> m.n <= lost ? null : root ? Math.sqrt(m.xx / (m.n - lost)) : m.xx / (m.n - lost));
+        m -> m.n <= lost ? null : root ? Math.sqrt(m.xx() / (m.n - lost)) : m.xx() / (m.n - lost));
   }
 
   private void ofPairs(String name, Moments.Statistic statistic) {
@@ -182,9 +181,8 @@ public final class Aggregates {
   private void ofMoments(String declaration, Moments.Statistic statistic) {
     add(
         declaration,
-        BYTES,
-        INCIDENTAL,
-        _ -> new Folds(_ -> new Moments(m -> m.n == 0 ? null : statistic.of(m))));
+        BYTES, IGNORED,
+        use -> new Folds(_ -> new Moments(use.arguments().size(), m -> m.n == 0 ? null : statistic.of(m))));
   }
 
   /** These get each group's values in order and without NULLs, and then the direct argument. */

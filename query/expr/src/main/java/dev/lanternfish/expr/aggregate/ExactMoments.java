@@ -61,9 +61,10 @@ final class ExactMoments implements Fold.Mergeable {
   }
 
   @Override
-  public void merge(SliceInput saved) {
+  public long merge(SliceInput saved) {
     count += saved.readLong();
     sum = sum.add(Numerics.decode(saved.readSlice(saved.readInt())));
     squares = squares.add(Numerics.decode(saved.readSlice(saved.available())));
+ return 0;
   }
 }

@@ -1,4 +1,6 @@
 package dev.lanternfish.expr.aggregate;
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.SliceInput;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Numerics;
@@ -138,13 +140,17 @@ final class ExactSum extends Sum {
   }
 
   @Override
-  Slice encodeTotal(int group) {
-    return Numerics.encode(exact(group));
-  }
+  boolean mergesResults() { return !average; }
 
-  @Override
-  void addEncodedTotal(int group, Slice total) {
-    if (total.length() == Numerics.COMPACT_BYTES) {
+@Override
+void saveTotal(int group, SliceOutput out) {
+  out.writeBytes(Numerics.encode(exact(group)));
+}
+
+@Override
+void mergeTotal(int group, SliceInput saved, int length) {
+Slice total = saved.readSlice(length);
+if (total.length() == Numerics.COMPACT_BYTES) {
       add(group, total.getLong(Short.BYTES), total.getShort(0));
     } else {
       carried.merge(group, Numerics.decode(total), BigDecimal::add);

@@ -2,16 +2,15 @@ package dev.lanternfish.expr.aggregate;
 
 import dev.lanternfish.expr.value.Floats;
 import dev.lanternfish.expr.vector.Vector;
-import io.airlift.slice.DynamicSliceOutput;
-import io.airlift.slice.Slice;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
-/** sum and avg of floats. */
+/** sum and avg of floats. The sum is exact, and rounded at the end. */
 final class FloatSum extends Sum {
   private final boolean singlePrecision;
-  private double[] sums = {};
+  private final FloatTotals sums = new FloatTotals();
 
   FloatSum(boolean singlePrecision, boolean average) {
     super(average);
@@ -21,7 +20,7 @@ final class FloatSum extends Sum {
   @Override
   public void growTo(int groupCount) {
     counts = LongArrays.grow(counts, groupCount);
-    sums = DoubleArrays.grow(sums, groupCount);
+    sums.growTo(groupCount);
   }
 
   @Override
@@ -31,39 +30,38 @@ final class FloatSum extends Sum {
     for (int row = from; row < to; row++) {
       if (nulls == null || !nulls[row]) {
         counts[groups[row]]++;
-        add(groups[row], Double.longBitsToDouble(bits[row]));
+        sums.add(groups[row], Double.longBitsToDouble(bits[row]));
       }
     }
   }
 
-  private void add(int group, double value) {
-    double sum = singlePrecision ? (float) (sums[group] + value) : sums[group] + value;
-    sums[group] =
-        Floats.check(sum, Double.isInfinite(sums[group]) || Double.isInfinite(value), true);
+  @Override
+  boolean mergesResults() {
+    return false;
   }
 
   @Override
   Object total(int group) {
-    return sums[group];
+    return singlePrecision ? Floats.toReal(sums.total(group)) : sums.total(group);
   }
 
   @Override
   Object mean(int group) {
-    return sums[group] / counts[group];
+    return sums.total(group) / counts[group];
   }
 
   @Override
-  Slice encodeTotal(int group) {
-    return new DynamicSliceOutput(Double.BYTES).appendDouble(sums[group]).slice();
+  void saveTotal(int group, SliceOutput out) {
+    sums.save(group, out);
   }
 
   @Override
-  void addEncodedTotal(int group, Slice total) {
-    add(group, total.getDouble(0));
+  void mergeTotal(int group, SliceInput saved, int length) {
+    sums.merge(group, saved);
   }
 
   @Override
   public long bytes() {
-    return sums.length * 2L * Long.BYTES;
+    return (long) counts.length * Long.BYTES + sums.bytes();
   }
 }

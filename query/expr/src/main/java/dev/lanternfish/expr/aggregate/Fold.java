@@ -17,6 +17,7 @@ interface Fold {
   interface Mergeable extends Fold {
     void save(SliceOutput out);
 
-    void merge(SliceInput saved);
+    /** Returns about how many bytes the state grew by. */
+long merge(SliceInput saved);
   }
 }

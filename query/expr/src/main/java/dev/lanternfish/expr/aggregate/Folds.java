@@ -51,7 +51,7 @@ final class Folds implements Accumulator {
   public void merge(int[] groups, Vector states) {
     ByteRanges bytes = states.bytes();
     for (int row = 0; row < states.size(); row++) {
-      ((Fold.Mergeable) folds.get(groups[row])).merge(bytes.slice(row).getInput());
+      grownBytes += ((Fold.Mergeable) folds.get(groups[row])).merge(bytes.slice(row).getInput());
     }
   }
 

@@ -35,9 +35,10 @@ final class IntervalAverage implements Fold.Mergeable {
   }
 
   @Override
-  public void merge(SliceInput saved) {
+  public long merge(SliceInput saved) {
     count += saved.readLong();
     sum = plus(sum, Interval.decode(saved.readSlice(saved.available())));
+ return 0;
   }
 
   static Interval plus(Interval a, Interval b) {

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Variance, covariance and regression over floats. It sums squared deviations (Youngs and Cramer),
- * since squared values would cancel. A function of one argument has y equal to x.
+ * Variance, covariance and regression over floats. The sums of the values and of their products are
+ * exact, so neither cancellation nor the order of rows can show.
  */
 final class Moments implements Fold.Mergeable {
   interface Statistic {
@@ -17,15 +17,19 @@ final class Moments implements Fold.Mergeable {
   }
 
   private final Statistic statistic;
-  double n;
-  double sumX;
-  double sumY;
-  double xx;
-  double yy;
-  double xy;
 
-  Moments(Statistic statistic) {
+  /** Of x and xx. With two arguments, then of y, yy and xy. */
+  private final LongAccumulator[] sums;
+
+  private long bytes;
+  long n;
+
+  Moments(int arguments, Statistic statistic) {
     this.statistic = statistic;
+    sums = new LongAccumulator[arguments == 1 ? 2 : 5];
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] = new LongAccumulator();
+    }
   }
 
   @Override
@@ -33,22 +37,55 @@ final class Moments implements Fold.Mergeable {
     if (arguments.getFirst().get(row) instanceof Double y
         && arguments.getLast().get(row) instanceof Double x) {
       n++;
-      sumX += x;
-      sumY += y;
-      double dx = x * n - sumX;
-      double dy = y * n - sumY;
-      double weight = n == 1 ? 0 : 1 / (n * (n - 1));
-      xx += dx * dx * weight;
-      yy += dy * dy * weight;
-      xy += dx * dy * weight;
-      checkOverflow();
+      sums[0].add(x);
+      sums[1].addProduct(x, x);
+      if (sums.length > 2) {
+        sums[2].add(y);
+        sums[3].addProduct(y, y);
+        sums[4].addProduct(x, y);
+      }
     }
-    return 0;
+    return grownBytes();
   }
 
-  /** An infinite input leaves an infinite sum, and NaN elsewhere. */
-  private void checkOverflow() {
-    Floats.check(xx + yy, !Double.isFinite(sumX + sumY), true);
+  private long grownBytes() {
+    long before = bytes;
+    bytes = 0;
+    for (LongAccumulator sum : sums) {
+      bytes += sum.bytes();
+    }
+    return bytes - before;
+  }
+
+  double sumX() {
+    return sums[0].rounded(0, 0);
+  }
+
+  double sumY() {
+    return sums[2].rounded(0, 0);
+  }
+
+  double xx() {
+    return deviations(sums[1], sums[0], sums[0]);
+  }
+
+  double yy() {
+    return deviations(sums[3], sums[2], sums[2]);
+  }
+
+  double xy() {
+    return deviations(sums[4], sums[0], sums[2]);
+  }
+
+  /** The sum of the products of the deviations from the means. */
+  private double deviations(LongAccumulator products, LongAccumulator a, LongAccumulator b) {
+    Dyadic count = Dyadic.of(n);
+    return products.isFinite()
+        ? Floats.check(
+            products.exact().times(count).minus(a.exact().times(b.exact())).over(count),
+            false,
+            true)
+        : Double.NaN;
   }
 
   @Override
@@ -58,33 +95,18 @@ final class Moments implements Fold.Mergeable {
 
   @Override
   public void save(SliceOutput out) {
-    out.appendDouble(n)
-        .appendDouble(sumX)
-        .appendDouble(sumY)
-        .appendDouble(xx)
-        .appendDouble(yy)
-        .appendDouble(xy);
+    out.appendLong(n);
+    for (LongAccumulator sum : sums) {
+      sum.save(out);
+    }
   }
 
   @Override
-  public void merge(SliceInput saved) {
-    double otherN = saved.readDouble();
-    double otherX = saved.readDouble();
-    double otherY = saved.readDouble();
-    if (n > 0 && otherN > 0) {
-      double dx = sumX / n - otherX / otherN;
-      double dy = sumY / n - otherY / otherN;
-      double weight = n * otherN / (n + otherN);
-      xx += dx * dx * weight;
-      yy += dy * dy * weight;
-      xy += dx * dy * weight;
+  public long merge(SliceInput saved) {
+    n += saved.readLong();
+    for (LongAccumulator sum : sums) {
+      sum.merge(saved);
     }
-    n += otherN;
-    sumX += otherX;
-    sumY += otherY;
-    xx += saved.readDouble();
-    yy += saved.readDouble();
-    xy += saved.readDouble();
-    checkOverflow();
+    return grownBytes();
   }
 }

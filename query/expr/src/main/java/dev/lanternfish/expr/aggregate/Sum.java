@@ -1,4 +1,11 @@
 package dev.lanternfish.expr.aggregate;
+import dev.lanternfish.core.type.SqlType;
+import io.trino.spi.block.VariableWidthBlock;
+import io.trino.spi.block.Block;
+import java.util.Optional;
+import io.airlift.slice.Slices;
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.SliceInput;
 
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.Vector;
@@ -7,11 +14,12 @@ import io.airlift.slice.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What sum and avg share. A sum merges as it adds; an average's state is its count and then its
- * sum.
+ * What sum and avg share. A state is the result if that can be merged, and else the count and then the sum.
  */
 abstract class Sum implements Accumulator {
-  final boolean average;
+  private static final int STATE_BYTES = 25;
+
+final boolean average;
   long[] counts = {};
 
   Sum(boolean average) {
@@ -22,37 +30,53 @@ abstract class Sum implements Accumulator {
 
   abstract Object mean(int group);
 
-  abstract Slice encodeTotal(int group);
+  abstract boolean mergesResults();
 
-  abstract void addEncodedTotal(int group, Slice total);
+abstract void saveTotal(int group, SliceOutput out);
 
-  @Override
+abstract void mergeTotal(int group, SliceInput saved, int length);
+
+@Override
   public final @Nullable Object result(int group) {
     return counts[group] == 0 ? null : average ? mean(group) : total(group);
   }
 
   @Override
   public final @Nullable Object state(int group) {
-    if (!average) {
+    if (mergesResults()) {
       return result(group);
     }
-    return new DynamicSliceOutput(3 * Long.BYTES)
-        .appendLong(counts[group])
-        .appendBytes(encodeTotal(group))
-        .slice();
+    SliceOutput out = new DynamicSliceOutput(STATE_BYTES);
+    saveTotal(group, out.appendLong(counts[group]));
+    return out.slice();
+  }
+
+  @Override
+  public final Block states(SqlType type, int from, int to) {
+    if (mergesResults()) {
+      return results(type, from, to);
+    }
+    SliceOutput out = new DynamicSliceOutput((to - from) * STATE_BYTES);
+    int[] offsets = new int[to - from + 1];
+    for (int group = from; group < to; group++) {
+      saveTotal(group, out.appendLong(counts[group]));
+      offsets[group - from + 1] = out.size();
+    }
+    return new VariableWidthBlock(to - from, out.slice(), offsets, Optional.empty());
   }
 
   @Override
   public final void merge(int[] groups, Vector states) {
-    if (!average) {
+    if (mergesResults()) {
       Accumulator.super.merge(groups, states);
       return;
     }
     ByteRanges bytes = states.bytes();
+    SliceInput saved = Slices.wrappedBuffer(bytes.data()).getInput();
     for (int row = 0; row < states.size(); row++) {
-      Slice state = bytes.slice(row);
-      counts[groups[row]] += state.getLong(0);
-      addEncodedTotal(groups[row], state.slice(Long.BYTES, state.length() - Long.BYTES));
+      saved.setPosition(bytes.starts()[row]);
+      counts[groups[row]] += saved.readLong();
+      mergeTotal(groups[row], saved, bytes.length(row) - Long.BYTES);
     }
   }
 }

@@ -1,4 +1,5 @@
 package dev.lanternfish.expr.aggregate;
+import java.util.stream.IntStream;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class VectorAverage implements Fold.Mergeable {
   private final boolean singlePrecision;
   private long count;
-  private double[] sums = {};
+  private int dimensions;
+private final FloatTotals sums = new FloatTotals();
 
   VectorAverage(SqlType type) {
     singlePrecision = type.elementType().kind() == Kind.REAL;
@@ -34,20 +36,21 @@ final class VectorAverage implements Fold.Mergeable {
     if (elements.nulls() != null) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a vector must not contain nulls");
     }
-    long grown = count == 0 ? (long) elements.size() * Double.BYTES : 0;
+    long before = sums.bytes();
     admit(1, elements.size());
     long[] bits = elements.longs();
-    for (int i = 0; i < sums.length; i++) {
-      sums[i] += Double.longBitsToDouble(bits[i]);
+    for (int i = 0; i < dimensions; i++) {
+      sums.add(i, Double.longBitsToDouble(bits[i]));
     }
-    return grown;
+    return sums.bytes() - before;
   }
 
-  private void admit(long vectors, int dimensions) {
+  private void admit(long vectors, int theirDimensions) {
     if (count == 0) {
-      sums = new double[dimensions];
+      dimensions = theirDimensions;
+      sums.growTo(dimensions);
     }
-    Errors.checkDimensions(sums.length, dimensions);
+    Errors.checkDimensions(dimensions, theirDimensions);
     count += vectors;
   }
 
@@ -55,25 +58,31 @@ final class VectorAverage implements Fold.Mergeable {
   public @Nullable Object result() {
     return count == 0
         ? null
-        : Arrays.stream(sums)
-            .map(sum -> singlePrecision ? (float) (sum / count) : sum / count)
+        : IntStream.range(0, dimensions)
+            .mapToDouble(i -> sums.total(i) / count)
+            .map(mean -> singlePrecision ? (float) mean : mean)
             .boxed()
             .toList();
   }
 
   @Override
   public void save(SliceOutput out) {
-    out.appendLong(count).writeDoubles(sums, 0, sums.length);
+    out.appendLong(count).appendInt(dimensions);
+    for (int i = 0; i < dimensions; i++) {
+      sums.save(i, out);
+    }
   }
 
   @Override
-  public void merge(SliceInput saved) {
+  public long merge(SliceInput saved) {
+    long before = sums.bytes();
     long vectors = saved.readLong();
     if (vectors > 0) {
-      admit(vectors, saved.available() / Double.BYTES);
-      for (int i = 0; i < sums.length; i++) {
-        sums[i] += saved.readDouble();
+      admit(vectors, saved.readInt());
+      for (int i = 0; i < dimensions; i++) {
+        sums.merge(i, saved);
       }
     }
+    return sums.bytes() - before;
   }
 }
