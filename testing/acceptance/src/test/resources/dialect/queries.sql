@@ -159,7 +159,7 @@ SELECT ARRAY[team, NULL]::text, (ARRAY[team] || team)::text, to_json((ARRAY[team
 SELECT concat(CASE WHEN agent > 10 THEN team END, '|', lag(team) OVER (ORDER BY name), '|', unnest(ARRAY[team])) FROM agents
 SELECT name FROM agents WHERE team = ANY ('{e,west}') AND team IN ('e', 'east') AND team = ANY (ARRAY['e'::bpchar, 'x'])
 SELECT a.team, b.c, count(*) FROM agents a JOIN (VALUES ('e  '::bpchar), ('east ')) b (c) ON a.team = b.c GROUP BY 1, 2
-SELECT team FROM agents INTERSECT SELECT 'e '::bpchar
+SELECT team::text FROM (SELECT team FROM agents INTERSECT SELECT 'e '::bpchar) s
 SELECT team, team::text = 'e', team = ANY ('{e,x}'), team LIKE ANY ('{e,w%}'), team IS DISTINCT FROM 'e', team BETWEEN 'e' AND 'east', team = name, team = 'e'::varchar FROM agents WHERE team::text = 'e' OR team <= 'east' OR team IN (SELECT 'west  '::char(6))
 SELECT team FROM agents WHERE team IS NOT DISTINCT FROM 'e'
 SELECT to_json(a), a::text FROM tickets t FULL JOIN agents a USING (agent) WHERE t IS NULL OR t.id > 1

@@ -65,3 +65,38 @@ SELECT id > ALL (SELECT dst FROM edges), nullif(id, 3) < ANY (SELECT nullif(dst,
 SELECT id FROM sales a WHERE id < 2000 AND NOT EXISTS (SELECT FROM sales b WHERE b.shop = a.shop AND b.id < a.id)
 SELECT nullif(amount, 5) >= ALL (SELECT nullif(amount, 1) FROM sales b WHERE b.shop = a.shop AND id < 3000), count(*) FROM sales a WHERE id < 1000 GROUP BY 1
 SELECT nullif(id, 3) = ANY (ARRAY(SELECT nullif(dst, 7) FROM edges)), id = ANY (ARRAY(SELECT dst FROM edges WHERE src < 0)), count(*) FROM sales WHERE id < 400 GROUP BY 1, 2
+-- Float aggregates that are written out twice.
+SELECT shop FROM sales GROUP BY shop HAVING sum(amount) >= ALL (SELECT sum(amount) FROM sales GROUP BY shop)
+SELECT count(*) FROM (SELECT shop, sum(amount), avg(amount), sum(amount::real), stddev(amount), corr(amount, id) FROM sales GROUP BY shop UNION SELECT shop, sum(amount), avg(amount), sum(amount::real), stddev(amount), corr(amount, id) FROM sales GROUP BY shop) s
+-- A set operation gives its left side's spelling, and char without a length has spellings too.
+SELECT x::text FROM (SELECT 1.0 FROM sales WHERE id < 3 EXCEPT ALL SELECT 1.00) s (x)
+SELECT x::text, y::text, z::text FROM (SELECT 1.0, '-0'::float8, interval '1 day' FROM sales INTERSECT SELECT 1.00, 0, interval '24 hours') s (x, y, z)
+SELECT * FROM (SELECT 'a'::char(3) EXCEPT SELECT 'a'::char(2)) s (x) WHERE octet_length(x) = 3
+SELECT octet_length(x), (SELECT count(*) FROM edges WHERE src < octet_length(x)) FROM (VALUES ('a '::bpchar), ('a')) v (x)
+-- A subquery that no row needs fails on none of its own rows.
+SELECT CASE WHEN id > 5 THEN id IN (SELECT v::int FROM attr) END FROM attr
+SELECT CASE WHEN id > 1 THEN id IN (SELECT v::int FROM attr) END FROM attr
+SELECT CASE WHEN id < 2 THEN id IN (SELECT v::int FROM attr WHERE kind = 'num') END FROM attr
+SELECT CASE WHEN id > 5 THEN (SELECT count(*) FROM attr a JOIN tiers ON a.v::int = low) END FROM attr
+SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM sales a, sales b WHERE substr(a.note, 6)::int = b.id) END FROM attr
+SELECT CASE WHEN id > 5 THEN ARRAY(SELECT v::int FROM attr) END FROM attr
+SELECT CASE WHEN id > 5 THEN (SELECT count(*) FROM attr, jsonb_array_elements(j)) END FROM attr
+SELECT CASE WHEN id > 5 THEN (SELECT max(to_date(v, 'YYYY')) FROM attr) END, coalesce(id, (SELECT max(low * low) FROM tiers)) FROM attr
+SELECT CASE WHEN id > 5 THEN (SELECT (SELECT low FROM tiers) FROM edges LIMIT 1) END FROM attr
+SELECT CASE WHEN id > 5 THEN id IN (SELECT 1 / count(*) FROM tiers WHERE low < 0) END FROM attr
+WITH w AS (SELECT DISTINCT v::int AS n FROM attr) SELECT CASE WHEN id > 5 THEN (SELECT max(a.n) FROM w a, w b) END FROM attr
+SELECT CASE WHEN id > 5 THEN EXISTS (SELECT FROM attr b WHERE b.v::int = a.id) END FROM attr a
+SELECT low, (SELECT count(CASE WHEN id > low + 5 THEN id IN (SELECT v::int FROM attr) END) FROM attr) FROM tiers
+-- Joins on alternatives.
+SELECT count(*), sum(a.id), sum(b.id) FROM sales a JOIN sales b ON a.id = b.id + 1 OR a.note = b.note OR a.id = nullif(b.id, 7) WHERE a.id < 1000 AND b.id < 2000
+SELECT count(*), count(dst), sum(id) FROM sales LEFT JOIN edges ON id IN (src, nullif(dst, 3)) OR (id = 300 AND src < 2) WHERE id < 500
+SELECT id FROM sales WHERE id < 500 AND NOT EXISTS (SELECT FROM edges WHERE (src = id AND dst > 50) OR dst = id * 2 OR shop = 3)
+SELECT id, EXISTS (SELECT FROM edges WHERE src = nullif(id, 5) + 100 OR dst = id * 3), (SELECT count(*) FROM edges WHERE src = id OR dst = id) FROM sales WHERE id < 300
+SELECT id, (SELECT name FROM tiers WHERE low = id - 1 OR low = id * 20000) FROM sales WHERE id < 5
+SELECT (SELECT name FROM tiers WHERE low = id - 2 OR low = id * 20000) FROM sales WHERE id < 5
+WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT src + dst - n FROM r JOIN edges ON (src = n OR dst = n) AND src + dst < 90) SELECT count(*), sum(n) FROM r
+SELECT count(*), sum(id), sum(src) FROM sales JOIN (SELECT src, array_agg(nullif(dst / 2, 9)) AS ids FROM edges GROUP BY src) e ON id = ANY (ids)
+SELECT count(*), count(id), sum(id) FROM (SELECT src, array_agg(dst / 2) FILTER (WHERE src > 3) AS ids FROM edges GROUP BY src) e LEFT JOIN sales ON id = ANY (ids) AND shop < 2
+SELECT src, EXISTS (SELECT FROM sales WHERE id = ANY (ids) AND shop = 1), true IN (SELECT id = ANY (ids) FROM sales WHERE id < 30) FROM (SELECT src, array_agg(nullif(dst, 90)) AS ids FROM edges GROUP BY src) e
+SELECT id FROM sales WHERE id < 400 AND NOT EXISTS (SELECT FROM (SELECT src, array_agg(dst * 2) AS ids FROM edges GROUP BY src) e WHERE id = ANY (ids) OR id = src)
+SELECT id, nullif(id, 45) NOT IN (SELECT nullif(b.id, 44) FROM sales b WHERE b.shop = nullif(a.shop, 7) AND b.id % 3 > 0 AND b.id < 900) FROM sales a WHERE id < 200

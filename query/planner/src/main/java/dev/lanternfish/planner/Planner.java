@@ -33,6 +33,7 @@ import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.ExpandWith;
 import dev.lanternfish.planner.rewrite.FoldConstants;
+import dev.lanternfish.planner.rewrite.HashMoreJoins;
 import dev.lanternfish.planner.rewrite.InlineAliases;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
@@ -155,7 +156,8 @@ public final class Planner {
             plan,
             annotations,
             context.timeZone(),
-            SharedQueries.nodes(rel).stream().noneMatch(Rel.Barrier.class::isInstance)),
+            SharedQueries.nodes(rel).stream()
+                .noneMatch(node -> node instanceof Rel.Barrier barrier && barrier.secret())),
         sites,
         () ->
             new CallReport(
@@ -175,7 +177,7 @@ public final class Planner {
     return result;
   }
 
-  private static List<UnaryOperator<Rel>> rules(
+  private List<UnaryOperator<Rel>> rules(
       StatementContext context, Estimator estimator, List<Variable> outputs, boolean readInPart) {
     UnaryOperator<Rel> prune = rel -> NarrowShared.columns(rel, outputs);
     return List.of(
@@ -197,12 +199,13 @@ public final class Planner {
         everywhere(InlineAliases::apply),
         everywhere(PushDownFilters::apply),
         rel -> NarrowShared.rowsAndColumns(rel, outputs),
-        everywhere(new SplitRowMembership(estimator)::apply),
+        everywhere(new SplitRowMembership(estimator, smallRows)::apply),
         everywhere(new CompareWithExtremes(estimator)::apply),
         everywhere(SplitDistinctAggregates::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),
         everywhere(rel -> OrderJoins.apply(rel, estimator)),
+        everywhere(new HashMoreJoins(estimator, smallRows)::apply),
         everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
         everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),
         everywhere(SkipUnjoinedGroups::apply),

@@ -58,7 +58,8 @@ public final class Aggregates {
       add("avg(" + type + ") float8", BYTES, IGNORED, _ -> new FloatSum(false, true));
       add(
           "avg(T[]) T[]".replace("T", type),
-          BYTES, IGNORED,
+          BYTES,
+          IGNORED,
           use -> new Folds(_ -> new VectorAverage(use.result())));
     }
     add(
@@ -151,8 +152,10 @@ public final class Aggregates {
     ofPairs("covar_samp", m -> m.n < 2 ? null : m.xy() / (m.n - 1));
     ofPairs("corr", m -> m.xx() == 0 || m.yy() == 0 ? null : m.xy() / Math.sqrt(m.xx() * m.yy()));
     ofPairs("regr_slope", m -> m.xx() == 0 ? null : m.xy() / m.xx());
-    ofPairs("regr_intercept", m -> m.xx() == 0 ? null : (m.sumY() - m.sumX() * m.xy() / m.xx()) / m.n);
-    ofPairs("regr_r2", m -> m.xx() == 0 ? null : m.yy() == 0 ? 1 : m.xy() * m.xy() / (m.xx() * m.yy()));
+    ofPairs(
+        "regr_intercept", m -> m.xx() == 0 ? null : (m.sumY() - m.sumX() * m.xy() / m.xx()) / m.n);
+    ofPairs(
+        "regr_r2", m -> m.xx() == 0 ? null : m.yy() == 0 ? 1 : m.xy() * m.xy() / (m.xx() * m.yy()));
     ofPairs("regr_avgx", m -> m.sumX() / m.n);
     ofPairs("regr_avgy", m -> m.sumY() / m.n);
     ofPairs("regr_sxx", m -> m.xx());
@@ -181,8 +184,11 @@ public final class Aggregates {
   private void ofMoments(String declaration, Moments.Statistic statistic) {
     add(
         declaration,
-        BYTES, IGNORED,
-        use -> new Folds(_ -> new Moments(use.arguments().size(), m -> m.n == 0 ? null : statistic.of(m))));
+        BYTES,
+        IGNORED,
+        use ->
+            new Folds(
+                _ -> new Moments(use.arguments().size(), m -> m.n == 0 ? null : statistic.of(m))));
   }
 
   /** These get each group's values in order and without NULLs, and then the direct argument. */

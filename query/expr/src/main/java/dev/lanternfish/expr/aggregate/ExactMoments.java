@@ -65,6 +65,6 @@ final class ExactMoments implements Fold.Mergeable {
     count += saved.readLong();
     sum = sum.add(Numerics.decode(saved.readSlice(saved.readInt())));
     squares = squares.add(Numerics.decode(saved.readSlice(saved.available())));
- return 0;
+    return 0;
   }
 }

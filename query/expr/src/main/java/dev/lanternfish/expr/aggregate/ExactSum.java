@@ -1,6 +1,4 @@
 package dev.lanternfish.expr.aggregate;
-import io.airlift.slice.SliceOutput;
-import io.airlift.slice.SliceInput;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.Numerics;
@@ -10,6 +8,8 @@ import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
 import io.trino.spi.block.Block;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
@@ -140,17 +140,19 @@ final class ExactSum extends Sum {
   }
 
   @Override
-  boolean mergesResults() { return !average; }
+  boolean mergesResults() {
+    return !average;
+  }
 
-@Override
-void saveTotal(int group, SliceOutput out) {
-  out.writeBytes(Numerics.encode(exact(group)));
-}
+  @Override
+  void saveTotal(int group, SliceOutput out) {
+    out.writeBytes(Numerics.encode(exact(group)));
+  }
 
-@Override
-void mergeTotal(int group, SliceInput saved, int length) {
-Slice total = saved.readSlice(length);
-if (total.length() == Numerics.COMPACT_BYTES) {
+  @Override
+  void mergeTotal(int group, SliceInput saved, int length) {
+    Slice total = saved.readSlice(length);
+    if (total.length() == Numerics.COMPACT_BYTES) {
       add(group, total.getLong(Short.BYTES), total.getShort(0));
     } else {
       carried.merge(group, Numerics.decode(total), BigDecimal::add);

@@ -18,6 +18,6 @@ interface Fold {
     void save(SliceOutput out);
 
     /** Returns about how many bytes the state grew by. */
-long merge(SliceInput saved);
+    long merge(SliceInput saved);
   }
 }

@@ -38,7 +38,7 @@ final class IntervalAverage implements Fold.Mergeable {
   public long merge(SliceInput saved) {
     count += saved.readLong();
     sum = plus(sum, Interval.decode(saved.readSlice(saved.available())));
- return 0;
+    return 0;
   }
 
   static Interval plus(Interval a, Interval b) {

@@ -63,19 +63,21 @@ final class LongAccumulator {
     digits[digit - lowest + 1] += upper & DIGIT_MASK;
     digits[digit - lowest + 2] += upper >> DIGIT_BITS;
     counted();
-}
+  }
 
-private void counted() {
-if (++additions == ADDITIONS_BEFORE_CARRY) {
+  private void counted() {
+    if (++additions == ADDITIONS_BEFORE_CARRY) {
       carry();
     }
   }
 
   private void cover(int from, int to) {
-if (from < lowest || to > lowest + digits.length) { widen(from, to); }
-}
+    if (from < lowest || to > lowest + digits.length) {
+      widen(from, to);
+    }
+  }
 
-private void widen(int from, int to) {
+  private void widen(int from, int to) {
     lowest = digits.length == 0 ? from : lowest;
     int first = Math.min(from, lowest);
     long[] wider = new long[Math.max(to, lowest + digits.length) - first];
@@ -130,18 +132,18 @@ private void widen(int from, int to) {
     int count = saved.readShort();
     for (int digit = first; digit < first + count; digit++) {
       long value = saved.readLong();
-int low = (int) value;
-addDigit(digit, low);
-addDigit(digit + 1, (value - low) >> DIGIT_BITS);
-}
-counted();
-}
+      int low = (int) value;
+      addDigit(digit, low);
+      addDigit(digit + 1, (value - low) >> DIGIT_BITS);
+    }
+    counted();
+  }
 
-private void addDigit(int digit, long value) {
-if (value != 0) {
-cover(digit, digit + 1);
-digits[digit - lowest] += value;
-}
+  private void addDigit(int digit, long value) {
+    if (value != 0) {
+      cover(digit, digit + 1);
+      digits[digit - lowest] += value;
+    }
   }
 
   long bytes() {

@@ -1,25 +1,25 @@
 package dev.lanternfish.expr.aggregate;
-import dev.lanternfish.core.type.SqlType;
-import io.trino.spi.block.VariableWidthBlock;
-import io.trino.spi.block.Block;
-import java.util.Optional;
-import io.airlift.slice.Slices;
-import io.airlift.slice.SliceOutput;
-import io.airlift.slice.SliceInput;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.DynamicSliceOutput;
-import io.airlift.slice.Slice;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.Slices;
+import io.trino.spi.block.Block;
+import io.trino.spi.block.VariableWidthBlock;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What sum and avg share. A state is the result if that can be merged, and else the count and then the sum.
+ * What sum and avg share. A state is the result if that can be merged, and else the count and then
+ * the sum.
  */
 abstract class Sum implements Accumulator {
   private static final int STATE_BYTES = 25;
 
-final boolean average;
+  final boolean average;
   long[] counts = {};
 
   Sum(boolean average) {
@@ -32,11 +32,11 @@ final boolean average;
 
   abstract boolean mergesResults();
 
-abstract void saveTotal(int group, SliceOutput out);
+  abstract void saveTotal(int group, SliceOutput out);
 
-abstract void mergeTotal(int group, SliceInput saved, int length);
+  abstract void mergeTotal(int group, SliceInput saved, int length);
 
-@Override
+  @Override
   public final @Nullable Object result(int group) {
     return counts[group] == 0 ? null : average ? mean(group) : total(group);
   }

@@ -1,5 +1,4 @@
 package dev.lanternfish.expr.aggregate;
-import java.util.stream.IntStream;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -11,8 +10,8 @@ import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
 import io.trino.spi.block.Block;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** avg of vectors, element by element. */
@@ -20,7 +19,7 @@ final class VectorAverage implements Fold.Mergeable {
   private final boolean singlePrecision;
   private long count;
   private int dimensions;
-private final FloatTotals sums = new FloatTotals();
+  private final FloatTotals sums = new FloatTotals();
 
   VectorAverage(SqlType type) {
     singlePrecision = type.elementType().kind() == Kind.REAL;

@@ -104,6 +104,7 @@ public final class ArrayFunctions {
             row -> row.nullable(0) == null ? Stream.empty() : split(row))
         .seesNulls();
     library.addSet("unnest(T[]) T", row -> row.array(0).stream());
+    library.addSet("unnest_distinct(T[]) T", row -> members(row, 0).stream());
     library.addSet(
         "generate_subscripts(T[], int4, bool?) int4",
         row -> {
@@ -145,7 +146,7 @@ public final class ArrayFunctions {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  private static Predicate<Object> memberOf(Row row, int index) {
+  private static Set<Object> members(Row row, int index) {
     Set<Object> members = new TreeSet<>(Ordering.ofValues(row.type(index).elementType()));
     row.array(index).stream()
         .filter(Objects::nonNull)
@@ -154,6 +155,11 @@ public final class ArrayFunctions {
               Effort.spend(Effort.OBJECT_BYTES);
               members.add(member);
             });
+    return members;
+  }
+
+  private static Predicate<Object> memberOf(Row row, int index) {
+    Set<Object> members = members(row, index);
     return element -> {
       Effort.spend(1);
       return element != null && members.contains(element);

@@ -64,10 +64,12 @@ public sealed interface Rel {
   record LastRound(Term round, List<Variable> variables, List<Integer> positions) implements Rel {}
 
   /**
-   * Stands on a view whose tables the user may not read. Nothing above that could fail, or call a
-   * model, may be evaluated for a row that the view leaves out.
+   * Nothing above that could fail, or call a model, may be evaluated for a row that the input
+   * leaves out.
+   *
+   * @param secret whether it stands on a view whose tables the user may not read
    */
-  record Barrier(Rel input) implements Unary {}
+  record Barrier(Rel input, boolean secret) implements Unary {}
 
   /** As {@link dev.lanternfish.plan.RowIds}. */
   record Numbered(Rel input, Variable id) implements Unary {}

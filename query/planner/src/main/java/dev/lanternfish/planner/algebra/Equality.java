@@ -70,6 +70,7 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
   public static boolean hasSpellings(SqlType type) {
     return switch (type.kind()) {
       case NUMERIC -> type.precision() == SqlType.UNBOUNDED;
+      case CHAR -> type.precision() == SqlType.UNBOUNDED;
       case INTERVAL, JSONB, REAL, DOUBLE -> true;
       case ARRAY -> hasSpellings(type.elementType());
       default -> false;

@@ -73,7 +73,7 @@ record NodeMapper(
               first.count(),
               first.withTies());
       case Rel.Numbered numbered -> new Rel.Numbered(input, definitions.apply(numbered.id()));
-      case Rel.Barrier _ -> new Rel.Barrier(input);
+      case Rel.Barrier barrier -> new Rel.Barrier(input, barrier.secret());
       case Rel.Limit limit -> new Rel.Limit(input, limit.offset(), limit.count());
       case Rel.Window window ->
           new Rel.Window(

@@ -303,6 +303,7 @@ public final class Rels {
   public static boolean hasAtMostOneRow(Rel rel) {
     return switch (rel) {
       case Rel.Limit limit -> limit.count() <= 1;
+      case Rel.Join join -> join.kind() == JoinKind.SEMI && hasAtMostOneRow(join.left());
       case Rel.Filter filter -> hasAtMostOneRow(filter.input());
       case Rel.Compute compute -> hasAtMostOneRow(compute.input());
       case Rel.Sort _, Rel.Barrier _ -> hasAtMostOneRow(((Rel.Unary) rel).input());

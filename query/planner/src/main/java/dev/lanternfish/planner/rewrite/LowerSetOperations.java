@@ -6,6 +6,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
@@ -53,9 +54,20 @@ public final class LowerSetOperations {
             columns);
     Variable left = new Variable("left_rows", SqlType.BIGINT);
     Variable right = new Variable("right_rows", SqlType.BIGINT);
-    Rel counted =
-        new Rel.Aggregate(
-            both, keys, List.of(count(left, fromLeft), count(right, Logic.not(fromLeft))));
+    List<Rel.AggregateValue> calls =
+        new ArrayList<>(List.of(count(left, fromLeft), count(right, Logic.not(fromLeft))));
+    // The rows put out are the left side's, so 1.0 must not leave as the right side's 1.00.
+    List<Assignment> groups = new ArrayList<>();
+    for (Assignment key : keys) {
+      boolean spelled = Equality.hasSpellings(key.value().type());
+      groups.add(spelled ? new Assignment(key.variable().fresh(), key.value()) : key);
+      if (spelled) {
+        calls.add(
+            new Rel.AggregateValue(
+                key.variable(), "any_value", List.of(key.value()), false, fromLeft, List.of()));
+      }
+    }
+    Rel counted = new Rel.Aggregate(both, groups, calls);
     Term none = Terms.bigint(0);
     return switch (set.kind()) {
       case INTERSECT ->

@@ -107,7 +107,7 @@ final class Domain {
     return superset(Rels.filter(join.left(), guard), needed, exact);
   }
 
-  private static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {
+  static Rel superset(Rel rel, Set<Variable> needed, boolean exact) {
     switch (rel) {
       case Rel.Filter filter -> {
         // A condition that can raise an error may run again only on the rows that it first saw.

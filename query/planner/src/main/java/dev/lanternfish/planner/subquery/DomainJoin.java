@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -118,7 +117,10 @@ public final class DomainJoin {
     return type.kind() == Kind.ARRAY || type.kind() == Kind.JSON || type.kind() == Kind.JSONB;
   }
 
-  /** Outer rows with equal values share one run of the right side, but 1.0 and 1.00 must not. */
+  /**
+   * Outer rows with equal values share one run of the right side, but 1.0 and 1.00 must not. A cast
+   * to text would drop the padding of a char.
+   */
   private static Rel withSpellings(Rel.Join join) {
     List<Assignment> spellings =
         Domain.outer(join).stream()
@@ -126,7 +128,7 @@ public final class DomainJoin {
             .map(
                 value ->
                     Assignment.of(
-                        "spelling", new Term.Special(Expr.Form.CAST, List.of(value), SqlType.TEXT)))
+                        "spelling", new Term.Call("concat", List.of(value), SqlType.TEXT)))
             .toList();
     return Rels.compute(join.left(), spellings);
   }

@@ -31,11 +31,10 @@ import java.util.function.Function;
  *   right                           Mark r, against right rows with a NULL, on the same
  *                                     Mark equal, by hash
  * </pre>
+ *
+ * @param fewPairs this many pairs are compared sooner than two more joins are started
  */
-public record SplitRowMembership(Estimator estimator) {
-  /** This many pairs are compared sooner than two more joins are started. */
-  private static final double FEW_PAIRS = 10_000;
-
+public record SplitRowMembership(Estimator estimator, long fewPairs) {
   public Rel apply(Rel rel) {
     return Rels.rewrite(
         rel,
@@ -51,18 +50,20 @@ public record SplitRowMembership(Estimator estimator) {
     for (Term conjunct : conjuncts) {
       Optional<Equality> key =
           Equality.between(conjunct, Rels.variables(join.left()), Rels.variables(join.right()));
-      // With a key that is never NULL the join is hashed already.
-      if (key.isPresent() == Logic.isTwoValued(conjunct)) {
-        return join;
+      // A condition that is never NULL, such as a correlation, stays as it is in all three joins.
+      if (!Logic.isTwoValued(conjunct)) {
+        if (key.isEmpty()) {
+          return join;
+        }
+        keys.add(key.get());
       }
-      key.ifPresent(keys::add);
     }
     if (keys.isEmpty()
         || conjuncts.size() == 1
         || Rels.asksAboutPartners(join)
         || Terms.isVolatile(join.condition())
         || Terms.uses(join.condition(), Rels.answers(join.left()))
-        || estimator.of(join.left()).rows() * estimator.of(join.right()).rows() <= FEW_PAIRS) {
+        || estimator.of(join.left()).rows() * estimator.of(join.right()).rows() <= fewPairs) {
       return join;
     }
     Rel right = Sharing.rereadable(join.right());

@@ -18,6 +18,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.rewrite.PruneUnused;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,11 +109,11 @@ public final class SubqueriesToJoins {
       if (early.isPresent()) {
         input = early.get();
       } else if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
-        joinAny(JoinKind.SEMI, own(any, Map.of()), null, List.of());
+        joinAny(JoinKind.SEMI, own(any, Map.of(), List.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any
           && any.kind() == Term.Subquery.Kind.ANY
           && Logic.isTwoValued(any.value())) {
-        joinAny(JoinKind.ANTI, own(any, Map.of()), null, List.of());
+        joinAny(JoinKind.ANTI, own(any, Map.of(), List.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
         notIn(any);
       } else {
@@ -168,7 +168,7 @@ public final class SubqueriesToJoins {
     for (Term test : tests) {
       joinAny(
           JoinKind.ANTI,
-          own(new Term.Subquery(any.kind(), any.query(), test), Map.of()),
+          own(new Term.Subquery(any.kind(), any.query(), test), Map.of(), List.of()),
           null,
           List.of());
     }
@@ -197,7 +197,8 @@ public final class SubqueriesToJoins {
             ? fullGuard.stream().filter(condition -> !Terms.isVolatile(condition)).toList()
             : List.of();
     Map<Variable, Variable> shielded = shield(subquery, fullGuard);
-    Query query = onlyIfNeeded(own(subquery, shielded), guard);
+    Query owned = own(subquery, shielded, fullGuard);
+    Query query = onlyIfNeeded(owned, subquery.kind(), fullGuard);
     Term value =
         switch (subquery.kind()) {
           case SCALAR -> scalar(query, guard);
@@ -208,40 +209,51 @@ public final class SubqueriesToJoins {
             yield mark;
           }
         };
-    if (guard.isEmpty() && shielded.isEmpty()) {
+    if (guard.isEmpty() && shielded.isEmpty() && query.equals(owned)) {
       replaced.put(subquery, value);
     }
     return value;
   }
 
-  /**
-   * An uncorrelated subquery runs in any case, so its terms that can fail wait for a row to need
-   * them.
-   */
-  private Query onlyIfNeeded(Query query, List<Term> guard) {
-    if (guard.isEmpty()
-        || guard.stream().anyMatch(Terms::hasCalls)
-        || !Rels.free(query.rel()).isEmpty()
-        || Rels.hasCalls(query.rel())) {
+  /** A subquery's rows are read in any case, so if they can make it fail they wait for a need. */
+  private Query onlyIfNeeded(Query query, Term.Subquery.Kind kind, List<Term> guard) {
+    List<Term> cheap = cheap(guard);
+    if (cheap.isEmpty() || query.rel().equals(Rel.ONE_ROW) || Rels.hasCalls(query.rel())) {
       return query;
     }
-    Assignment needed = Assignment.of("needed", Logic.and(guard));
-    UnaryOperator<Term> guarded =
-        term -> Terms.needsItsGuard(term) ? Logic.when(needed.variable(), term) : term;
-    input = new Rel.Compute(input, List.of(needed));
-    return new Query(
-        Rels.rewrite(
-            query.rel(),
-            node ->
-                switch (node) {
-                  case Rel.Filter filter ->
-                      Rels.filter(
-                          filter.input(),
-                          Logic.conjuncts(filter.condition()).stream().map(guarded).toList());
-                  case Rel.Unary _ -> Rels.mapTerms(node, guarded);
-                  default -> node;
-                }),
-        query.outputs());
+    // A scalar's value is computed by the outer rows that need it.
+    Rel whole =
+        kind == Term.Subquery.Kind.SCALAR
+            ? query.rel()
+            : Rels.compute(query.rel(), ownParts(query.outputs().getFirst(), query.rel()));
+    if (!Gate.isNeededFor(whole)) {
+      return query;
+    }
+    if (!Sharing.canCopy(needing(cheap))) {
+      input = Sharing.rereadable(input);
+    }
+    Rel needing = needing(cheap);
+    // The search for a first row asks in an order of its own, which a mere overflow is not worth.
+    return Rels.hasCalls(needing) && !Rels.needsItsGuard(whole)
+        ? query
+        : new Query(new Gate(needing).apply(query.rel()), query.outputs());
+  }
+
+  private Rel needing(List<Term> guard) {
+    return PruneUnused.apply(
+        Domain.superset(Rels.filter(input, guard), Terms.variables(guard), !Rels.hasCalls(input)),
+        List.of());
+  }
+
+  /** The largest parts of a term that use no variables but the relation's. */
+  private static List<Assignment> ownParts(Term term, Rel rel) {
+    return Rels.variables(rel).containsAll(Terms.variables(term))
+        ? List.of(Assignment.of("part", term))
+        : term.arguments().stream().flatMap(argument -> ownParts(argument, rel).stream()).toList();
+  }
+
+  private static List<Term> cheap(List<Term> guard) {
+    return guard.stream().filter(one -> !Terms.isVolatile(one) && !Terms.hasCalls(one)).toList();
   }
 
   /**
@@ -250,9 +262,7 @@ public final class SubqueriesToJoins {
    */
   private Map<Variable, Variable> shield(Term.Subquery subquery, List<Term> guard) {
     Set<Variable> outer = Terms.variables(subquery);
-    Term needed =
-        Logic.and(
-            guard.stream().filter(one -> !Terms.isVolatile(one) && !Terms.hasCalls(one)).toList());
+    Term needed = Logic.and(cheap(guard));
     if (needed.equals(Logic.TRUE)
         || !Rels.mayFailFor(new Rel.Filter(subquery.query(), subquery.value()), outer)) {
       return Map.of();
@@ -273,8 +283,9 @@ public final class SubqueriesToJoins {
    * The subquery with variables of its own, since one term may stand in several places.
    *
    * @param outer what is to stand for some of the outer variables
+   * @param needed when an outer row needs the subquery
    */
-  private Query own(Term.Subquery subquery, Map<Variable, Variable> outer) {
+  private Query own(Term.Subquery subquery, Map<Variable, Variable> outer, List<Term> needed) {
     // A subquery of the value belongs to this one's rows if it or its guard uses them, and else to
     // the outer rows.
     SubqueriesToJoins inner = new SubqueriesToJoins(subquery.query());
@@ -285,7 +296,11 @@ public final class SubqueriesToJoins {
                   Set<Variable> own = Rels.variables(inner.input);
                   boolean isInner =
                       Terms.uses(part, own) || guard.stream().anyMatch(one -> Terms.uses(one, own));
-                  return (isInner ? inner : this).replace((Term.Subquery) part, guard);
+                  return isInner
+                      ? inner.replace((Term.Subquery) part, guard)
+                      : replace(
+                          (Term.Subquery) part,
+                          Stream.concat(needed.stream(), guard.stream()).toList());
                 })
             .walk(subquery.value(), Lazy.Wanted.VALUE);
     List<Ordering> order = Rels.order(subquery.query());

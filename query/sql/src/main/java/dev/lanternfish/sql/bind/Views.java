@@ -43,7 +43,7 @@ final class Views {
             .renamed(view.name().name(), view.columnNames());
     // The select list stands above, so that only the rows which the user keeps compute it.
     return environment.findings().hiddenSources() > hiddenBefore
-        ? rows.over(new Rel.Barrier(rows.rel()))
+        ? rows.over(new Rel.Barrier(rows.rel(), true))
         : rows;
   }
 }

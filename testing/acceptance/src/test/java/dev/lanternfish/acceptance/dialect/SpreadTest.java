@@ -29,7 +29,7 @@ class SpreadTest {
   /** Each gives one row for each of the 20 shops, with a value v that no two runs need agree on. */
   private static final List<String> UNSTEADY =
       List.of(
-          "SELECT shop, sum(amount) AS v FROM sales GROUP BY shop",
+          "SELECT shop, (array_agg(amount))[1] AS v FROM sales GROUP BY shop",
           "SELECT shop, string_agg(note, ' ') AS v FROM sales WHERE id % 101 = 0 GROUP BY shop",
           "SELECT shop, array_agg(id) AS v FROM sales WHERE id % 101 = 0 GROUP BY shop",
           "SELECT DISTINCT ON (shop) shop, id AS v FROM sales",
