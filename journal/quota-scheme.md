@@ -86,6 +86,28 @@ The first version is in `bab7dea`. Its weak cases, and what they became:
   excess was learned as noise.
 - The case of 50 of 100 stays marginal: over 12 seeds, 91% used on average and 86% at worst, and up to 1.06% refused.
 
+### When a try at the limit overshot
+
+The test of a halved limit on real processes failed once, with 25 refusals in 1,500 arrivals. The simulation had one seed and no stalls. `HalvedLimitTest` added both: a limit of 250
+under a quota of 501, and about two stalls a second of a node or of the path to the gateway. It showed three causes.
+
+- **Excess was learned as noise.** The owners' brake holds refusals near 10%, so the second cut looked useless, and 10% became "usual". What was left of that ten seconds later hid the
+  next try's refusals for four seconds. Now two cuts must be useless first, and noise is forgotten once five of its refusals in a row have failed to come.
+- **A pace does not bound a window.** 40 ms of catching up is the whole 4% margin, and a stalled path bunches more. Near a real limit an owner now caps its permits in use, as it does for the quota.
+- **The keeper takes two seconds.** An owner that is refused now lowers that cap at once.
+
+The share of seeds with 1% refused in any of three 6 s stretches, from 10 s after the limit fell:
+
+| | no stalls | stalls of up to 60 ms | up to 300 ms |
+|---|---|---|---|
+| before (300 seeds) | 0.7% | 20% | 53% |
+| a cap only after a refusal, and 15 ms of catching up (300) | 0 | 0.3% | 6% |
+| the standing cap, and a fast climb once noise is confirmed (1,000) | 0 | 1.7% | 2.8% |
+| **the standing cap** (1,000) | 0 | 0 | 0.1% |
+
+The fast climb was meant to undo needless cuts, but a few refusals at the limit itself passed for noise, and it then ran far past the limit. With no stalls the worst stretch went from
+20 refusals to 2. Use is the same there, and went from 83% to 87% with the longest stalls. The price is paid under random refusals: at 2%, use fell from 98% to 94% over two minutes.
+
 ## The slack for a frozen process
 
 The first slack was a thousandth of the quota, on the guess that a freeze would hardly ever land between the lease check

@@ -116,7 +116,7 @@ final class Accountant {
             requestRate,
             Limit.TOKENS_PER_MINUTE.perSecond(target.tokens()),
             part(Limit.TOKENS_PER_MINUTE.dealt(quota), 0, ownParts),
-            backoff.isTrying(),
+            backoff.isNearLimit(),
             Limit.mostPerWrite(quota),
             quota.minRoundTrip().toNanos());
     holding.lease(beat, allowance, leaseEnd);

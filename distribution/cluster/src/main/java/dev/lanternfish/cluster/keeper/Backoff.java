@@ -49,14 +49,22 @@ final class Backoff {
   /** How much of the highest rate sent is remembered from one second to the next. */
   private static final double PEAK_MEMORY = 0.98;
 
+  /** How many cuts must leave the refusals going before those count as noise. */
+  private static final int CUTS_BEFORE_NOISE = 2;
+
+  /** With more noise than this, one refusal says nothing about the limit. */
+  private static final double QUIET_SHARE = 0.01;
+
   private final Noise noise = new Noise();
   private double rate;
   private double ceiling;
+  private double rateBeforeCut;
   private double rateAfterCut;
   private double lastGoodRate;
   private double recentPeak;
   private double climb = FIRST_CLIMB;
   private int restSeconds;
+  private int uselessCuts;
   private boolean settling;
 
   Backoff(double rate) {
@@ -73,9 +81,9 @@ final class Backoff {
     return rate < UNLIMITED;
   }
 
-  /** Whether the rate is just above a known limit, where refusals are no surprise. */
-  boolean isTrying() {
-    return isActive() && rate > ceiling * BELOW_CEILING && rate < ceiling * FAR_PAST_CUT;
+  /** Whether a refusal most likely means that the gateway's window is full. */
+  boolean isNearLimit() {
+    return isActive() && noise.share() < QUIET_SHARE;
   }
 
   /** Called about once a second, with the traffic since the last call. */
@@ -90,10 +98,15 @@ final class Backoff {
         traffic.refusedShare() >= HEAVY_SHARE
             && (traffic.refused() >= HEAVY_COUNT || rate < HEAVY_COUNT);
     if (heavy || !noise.couldExplain(traffic)) {
-      if (!heavy && rate <= ceiling) {
-        noise.relearn(traffic);
-      }
+      // A cut falls short if its second was only partly over the limit, or the owners braked.
+      boolean useless = !heavy && rate <= ceiling && rate < (1 - NEAR_CEILING) * rateBeforeCut;
+      uselessCuts = useless ? uselessCuts + 1 : 0;
       cut(traffic, heavy, quotaRate);
+      boolean slight = traffic.refused() <= Math.max(1, QUIET_SHARE * traffic.sent());
+      if (uselessCuts >= (slight ? 1 : CUTS_BEFORE_NOISE)) {
+        noise.relearn(traffic);
+        climb = Math.max(climb, noise.share() / 2);
+      }
       return;
     }
     // Above the ceiling, a few more refusals may be the limit itself, and must not pass for noise.
@@ -102,6 +115,8 @@ final class Backoff {
       noise.learn(traffic);
     }
     if (isActive()) {
+      noise.doubt(traffic);
+      uselessCuts = traffic.refused() == 0 ? 0 : uselessCuts;
       lastGoodRate = usual ? Math.min(rate, traffic.sentPerSecond()) : lastGoodRate;
       raise(quotaRate);
     }
@@ -119,6 +134,7 @@ final class Backoff {
         (few && !heavy ? recentPeak : traffic.sentPerSecond()) - traffic.refusedPerSecond();
     // Where refusals use up the gateway's window too, far less is accepted than it could take.
     ceiling = shut ? 0 : Math.max(accepted, lastGoodRate);
+    rateBeforeCut = rate;
     rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
     rateAfterCut = rate;
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;

@@ -9,8 +9,24 @@ final class Noise {
 
   private static final double NEGLIGIBLE_SHARE = 0.001;
 
+  /** True noise goes without so many of its refusals in a row under once in a hundred times. */
+  private static final double MISSED_REFUSALS = 5;
+
   private double sent;
   private double refused;
+  private double missed;
+
+  double share() {
+    return sent == 0 ? 0 : refused / sent;
+  }
+
+  /** Forgets refusals that have stopped, or they would hide those of the next try at the limit. */
+  void doubt(Traffic traffic) {
+    missed = traffic.refused() == 0 ? missed + expected(traffic) : 0;
+    if (missed > MISSED_REFUSALS) {
+      relearn(traffic);
+    }
+  }
 
   void learn(Traffic traffic) {
     double kept = Math.max(MEMORY, 1 - traffic.sent() / LEAST_REQUESTS);
@@ -18,8 +34,9 @@ final class Noise {
     refused = refused * kept + traffic.refused();
   }
 
-  /** Forgets all but this traffic, which has shown the old share to be too low. */
+  /** Forgets all but this traffic, which has shown the old share to be wrong. */
   void relearn(Traffic traffic) {
+    missed = 0;
     sent = traffic.sent();
     refused = traffic.refused();
   }
@@ -36,6 +53,6 @@ final class Noise {
   }
 
   private double expected(Traffic traffic) {
-    return sent == 0 ? 0 : traffic.sent() * refused / sent;
+    return traffic.sent() * share();
   }
 }

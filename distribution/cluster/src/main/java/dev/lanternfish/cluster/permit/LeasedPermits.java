@@ -42,7 +42,6 @@ public final class LeasedPermits implements Permits {
   /** Above this share, each refusal costs some turns: the keeper's back-off takes a second. */
   private static final double BRAKE_SHARE = 0.6;
 
-  private static final double BRAKE_SHARE_NEAR_LIMIT = 0.4;
   private static final int BRAKE_TURNS = 16;
 
   private final LongSupplier clock;
@@ -53,6 +52,7 @@ public final class LeasedPermits implements Permits {
   private final Pacer tokenPace = new Pacer();
   private final TokenForecast forecast = new TokenForecast();
   private final Deliveries deliveries = new Deliveries();
+  private final RealWindow realWindow = new RealWindow();
   private Allowance allowance = Allowance.NONE;
   private long ledger;
   private long refused;
@@ -186,7 +186,11 @@ public final class LeasedPermits implements Permits {
 
   private long room(Limit limit, long now) {
     long margin = limit == Limit.TOKENS_PER_MINUTE ? forecast.margin() : 0;
-    return allowance.granted().get(limit) - ownMeter(limit).inUse(now) - margin;
+    long most = allowance.granted().get(limit);
+    if (limit == Limit.REQUESTS_PER_SECOND && allowance.nearLimit()) {
+      most = Math.min(most, realWindow.most(allowance.requestRate(), now));
+    }
+    return most - ownMeter(limit).inUse(now) - margin;
   }
 
   private Meter ownMeter(Limit limit) {
@@ -245,11 +249,13 @@ public final class LeasedPermits implements Permits {
     public void refused() {
       synchronized (LeasedPermits.this) {
         if (!finished) {
+          long now = clock.getAsLong();
           refused++;
           refusedShare = Math.min(1, refusedShare + NEWEST);
-          if (refusedShare > (allowance.nearLimit() ? BRAKE_SHARE_NEAR_LIMIT : BRAKE_SHARE)) {
-            requestPace.skip(BRAKE_TURNS, clock.getAsLong());
+          if (refusedShare > BRAKE_SHARE) {
+            requestPace.skip(BRAKE_TURNS, now);
           }
+          realWindow.refusedAt(creditedSecond.inUse(now), now);
         }
         finished();
       }

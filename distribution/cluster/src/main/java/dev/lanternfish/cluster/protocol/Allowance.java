@@ -8,7 +8,8 @@ package dev.lanternfish.cluster.protocol;
  *     per-minute share a lost owner cannot have used
  * @param requestRate its pace in requests a second, as {@code tokenRate} is in tokens
  * @param heaviestRequest the tokens of its full share
- * @param nearLimit whether that pace is about where the gateway last refused
+ * @param nearLimit whether that pace stands for a limit of the gateway's own, so that a refusal
+ *     means a full window
  * @param mostPerWrite how many requests it may gather for one write
  * @param minRoundTripNanos how much sooner it may itself use a permit again
  */
