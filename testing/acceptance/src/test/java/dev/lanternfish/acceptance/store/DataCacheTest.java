@@ -30,7 +30,7 @@ class DataCacheTest {
       assertThat(sql.number("SELECT count(DISTINCT name) FROM people")).isEqualTo(300_000);
       assertThat(copies(cluster)).anyMatch(copy -> copy.toString().contains("worker"));
 
-      sql.run("DELETE FROM people WHERE id > 0");
+      sql.run("TRUNCATE people");
 
       // A transaction of the coordinator's own may hold the files for a moment.
       await()
