@@ -114,6 +114,16 @@ public final class Coverage {
     return finished.values();
   }
 
+  /** Those whose first unit comes before a position, in that order. */
+  public Collection<Piece> finishedBefore(int position) {
+    return finished.headMap(position).values();
+  }
+
+  /** The position of the first unit that no finished piece has read. */
+  public int firstUncovered() {
+    return covered.nextClearBit(0);
+  }
+
   /** How many units have been dealt, in this run or before. */
   public int dealt() {
     return fresh.isEmpty() ? units.size() : fresh.nextSetBit(0);

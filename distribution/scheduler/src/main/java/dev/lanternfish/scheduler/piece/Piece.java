@@ -23,6 +23,7 @@ import java.util.Map;
  * @param resumes how often its job had been resumed
  * @param files its rows, if another stage reads them
  * @param pages its rows, encoded, if they are the statement's result
+ * @param cut whether it stopped at a LIMIT, and so may have left rows of its units unread
  */
 public record Piece(
     String stage,
@@ -33,11 +34,16 @@ public record Piece(
     List<Long> rowsByNode,
     long writtenRows,
     long answers,
-    Map<Answer.Reason, Long> failedRows) {
+    Map<Answer.Reason, Long> failedRows,
+    boolean cut) {
+  public long stagedRows() {
+    return files.stream().mapToLong(Split::rows).sum();
+  }
+
   /** As a later statement keeps it, whose plan has not touched its rows. */
   public Piece carriedOver() {
     return new Piece(
-        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows);
+        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows, cut);
   }
 
   /** Those of a piece that ends in a TableWrite. */

@@ -24,6 +24,7 @@ public record Report(
   /**
    * @param processedRows rows scanned, less the share that still waits for answers
    * @param waitingRows those that a piece has read ahead and has no answers for yet
+   * @param droppedRows those that model predicates have rejected
    * @param exhausted whether a piece has passed on to its calls all that it read ahead
    * @param waitsForQuota whether more tasks would only lengthen the queue for the gateway
    * @param pages the encoded output of a finished piece, unless it is in {@code files}
@@ -33,6 +34,7 @@ public record Report(
       List<Long> rowsByNode,
       long processedRows,
       long waitingRows,
+      long droppedRows,
       long writtenRows,
       long answers,
       Map<Answer.Reason, Long> failedRows,

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
@@ -22,10 +23,23 @@ final class OpenPiece {
   /** Whether it may be given more units. */
   boolean fed;
 
+  /** The rows that it had read for its calls when it last asked for a split. */
+  long readRows;
+
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;
     this.line = line;
     this.fed = fed;
+  }
+
+  /** That of its first unit. */
+  int position() {
+    return units.getFirst().position();
+  }
+
+  /** The fragment as this piece runs it. */
+  Fragment fragment() {
+    return placement.tasks.getFirst().fragment();
   }
 
   long rows() {

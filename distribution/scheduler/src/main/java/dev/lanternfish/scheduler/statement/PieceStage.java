@@ -5,11 +5,13 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
 import dev.lanternfish.scheduler.piece.Coverage;
+import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
@@ -56,6 +58,7 @@ final class PieceStage {
   private final boolean readsAhead;
   private final @Nullable String folder;
   private final long wantedRows;
+  private final @Nullable LimitedDealing limited;
 
   /**
    * @param folder where its pieces stage their rows, or null if they are the result
@@ -75,6 +78,8 @@ final class PieceStage {
     calls = input.fragment.has(ModelCall.class);
     readsAhead = calls && input.shape.dealsSplits();
     wantedRows = folder == null ? Limit.ALL : limitOf(input.fragment.root());
+    limited =
+        input.shape == StageShape.LIMITED ? new LimitedDealing(input.fragment, coverage) : null;
   }
 
   private static long limitOf(PlanNode node) {
@@ -87,8 +92,27 @@ final class PieceStage {
 
   /** Whether all units are read, or enough for a LIMIT that takes any rows. */
   boolean isComplete() {
+    if (limited != null) {
+      return limited.isComplete()
+          || (coverage.isComplete() && coverage.finished().stream().noneMatch(Piece::cut));
+    }
     return coverage.isComplete()
         || (wantedRows != Limit.ALL && files().stream().mapToLong(Split::rows).sum() >= wantedRows);
+  }
+
+  /** Whether a piece that gave so many rows stopped short of its last. */
+  boolean wasCut(OpenPiece piece, long rows) {
+    return limited != null && rows >= limitOf(piece.fragment().root());
+  }
+
+  /** Takes a piece that has ended well, and says whether it counts. If not, it is done again. */
+  boolean finish(OpenPiece ended, Piece piece) {
+    if (limited != null && !limited.accepts(piece, ended.position())) {
+      coverage.giveBack(ended.units, Coverage.Line.LOST);
+      return false;
+    }
+    coverage.finish(piece);
+    return true;
   }
 
   List<Split> files() {
@@ -98,7 +122,7 @@ final class PieceStage {
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
   List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
     breadth.observe(open.stream().flatMap(piece -> piece.report().stream()).toList());
-    List<OpenPiece> opened = new ArrayList<>();
+    int alreadyOpen = open.size();
     for (Coverage.Line line : Coverage.Line.values()) {
       if (coverage.peek(line).isEmpty()) {
         continue;
@@ -110,17 +134,26 @@ final class PieceStage {
       Set<Peer> used = new HashSet<>(lanes.keySet());
       for (Peer node : emptyLanesFirst(nodes, lanes)) {
         List<OpenPiece> lane = lanes.get(node);
-        if (coverage.peek(line).isPresent()
+        if (mayDeal(line)
             && (used.contains(node) || used.size() < breadth.tasks())
             && lane.size() < (calls ? 2 : 1)
             && lane.stream().noneMatch(piece -> piece.fed)) {
           used.add(node);
-          opened.add(openPiece(node, line, lane, splits));
+          open.add(openPiece(node, line, lane, splits));
         }
       }
     }
-    open.addAll(opened);
-    return opened;
+    return List.copyOf(open.subList(alreadyOpen, open.size()));
+  }
+
+  /** Under a LIMIT the units go in order, and every lost one comes before the fresh ones. */
+  private boolean mayDeal(Coverage.Line line) {
+    if (coverage.peek(line).orElse(null) instanceof Unit next) {
+      return limited == null
+          || ((line == Coverage.Line.LOST || coverage.peek(Coverage.Line.LOST).isEmpty())
+              && limited.allowance(next.position(), open) > 0);
+    }
+    return false;
   }
 
   private static List<Peer> emptyLanesFirst(List<Peer> nodes, Multimap<Peer, OpenPiece> lanes) {
@@ -141,8 +174,15 @@ final class PieceStage {
             input.buckets,
             readsAhead,
             lane.isEmpty() ? null : lane.getLast().placement.id);
-    boolean alone = input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE;
-    int tasks = input.shape == StageShape.WHOLE ? 1 : Math.min(lanes(), input.units.size());
+    Fragment fragment =
+        limited == null
+            ? input.fragment
+            : limited.fragment(limited.allowance(first.getFirst().position(), open));
+    boolean alone = input.shape != StageShape.ANY_ROWS && input.shape != StageShape.BUCKETS;
+    int tasks =
+        input.shape == StageShape.WHOLE || limited != null
+            ? 1
+            : Math.min(lanes(), input.units.size());
     TaskSpec.Size size =
         Layout.size(
             input.fragment, tasks, coverage.rows(), alone ? 1 : input.units.size(), input.scanned);
@@ -153,9 +193,9 @@ final class PieceStage {
                 reserve,
                 splits,
                 node,
-                List.of(new TaskSpec(input.fragment, size, List.of(), List.of(), spec))),
+                List.of(new TaskSpec(fragment, size, List.of(), List.of(), spec))),
             line,
-            input.shape == StageShape.ANY_ROWS);
+            input.shape == StageShape.ANY_ROWS || limited != null);
     piece.units.addAll(first);
     piece.unsent.addAll(input.splits(first.getFirst()));
     return piece;
@@ -167,15 +207,18 @@ final class PieceStage {
     if (input.shape == StageShape.BUCKETS) {
       long rows =
           Math.clamp(coverage.rows() / lanes(), LEAST_BUCKET_PIECE_ROWS, MOST_BUCKET_PIECE_ROWS);
-      while (units.size() * units.getFirst().rows() < rows
-          && coverage
-              .peek(line)
-              .filter(next -> next.position() == units.getLast().position() + 1)
-              .isPresent()) {
+      while (units.size() * units.getFirst().rows() < rows && nextFollows(line, units)) {
         units.add(coverage.take(line));
       }
     }
     return units;
+  }
+
+  private boolean nextFollows(Coverage.Line line, List<Unit> units) {
+    return coverage
+        .peek(line)
+        .filter(next -> next.position() == units.getLast().position() + 1)
+        .isPresent();
   }
 
   private int lanes() {
@@ -183,9 +226,12 @@ final class PieceStage {
   }
 
   @Nullable Split nextSplit(OpenPiece piece, SplitRequest request) {
+    piece.readRows = request.readRows();
     if (piece.unsent.isEmpty()) {
       piece.fed &=
-          coverage.peek(piece.line).isPresent()
+          (limited == null
+                  ? coverage.peek(piece.line).isPresent()
+                  : nextFollows(piece.line, piece.units))
               && !statement.workers.isDraining(piece.placement.node)
               && !isRipe(piece, request);
       if (piece.fed) {
@@ -223,6 +269,6 @@ final class PieceStage {
     for (OpenPiece piece : open) {
       rows += Math.min(piece.rows(), piece.report().map(Report.Task::processedRows).orElse(0L));
     }
-    return (double) rows / coverage.rows();
+    return Math.max((double) rows / coverage.rows(), limited == null ? 0 : limited.progress(open));
   }
 }

@@ -15,12 +15,18 @@ enum StageShape {
   ANY_ROWS,
   /** It asks about each row of an ordered input. Each range is a piece, so the order is kept. */
   RANGES,
+  /** A LIMIT stops its calls. Each piece reads a run of rows, and together they give the first. */
+  LIMITED,
+
   /** Its inputs are hashed alike, and a piece reads the same buckets of each. */
   BUCKETS,
   /** It needs all its input at once. */
   WHOLE;
 
   static StageShape of(DistributedPlan plan, Fragment fragment) {
+    if (LimitedDealing.fits(fragment)) {
+      return LIMITED;
+    }
     List<RemoteSource> divided = dividedInputs(plan, fragment);
     if (fragment.placement() != Fragment.Placement.WORKERS) {
       return asksInOrder(fragment) ? RANGES : WHOLE;
@@ -38,6 +44,9 @@ enum StageShape {
 
   /** Those of which not every task gets all. */
   static List<RemoteSource> dividedInputs(DistributedPlan plan, Fragment fragment) {
+    if (LimitedDealing.fits(fragment)) {
+      return fragment.scan().isPresent() ? List.of() : fragment.remoteSources().subList(0, 1);
+    }
     return fragment.remoteSources().stream()
         .filter(source -> !isSent(plan, source, Partitioning.Kind.BROADCAST))
         .toList();
@@ -45,7 +54,7 @@ enum StageShape {
 
   /** Whether its units are ranges of rows, which pieces ask for one by one. */
   boolean dealsSplits() {
-    return this == ANY_ROWS || this == RANGES;
+    return this == ANY_ROWS || this == RANGES || this == LIMITED;
   }
 
   private static boolean isSent(DistributedPlan plan, RemoteSource source, Partitioning.Kind kind) {

@@ -126,11 +126,12 @@ final class StagedStatement implements Execution {
   }
 
   /**
-   * Whether a LIMIT stops any of a plan's calls. Staging them would ask about every row, or read a
-   * whole table for a few.
+   * Whether a LIMIT stops calls that pieces cannot share out. Staging them would ask about every
+   * row.
    */
   static boolean stopsCallsEarly(DistributedPlan plan) {
     return plan.fragments().stream()
+        .filter(fragment -> !LimitedDealing.fits(fragment))
         .flatMap(fragment -> fragment.root().descendants())
         .anyMatch(
             node ->
@@ -148,7 +149,8 @@ final class StagedStatement implements Execution {
       case TopK _, Window _ -> false;
       case RemoteSource source ->
           source.fragments().stream()
-              .anyMatch(id -> streamsFromCall(plan, plan.fragments().get(id).root()));
+              .map(plan.fragments()::get)
+              .anyMatch(from -> !LimitedDealing.fits(from) && streamsFromCall(plan, from.root()));
       case Aggregate _ -> false;
       default -> node.inputs().stream().anyMatch(input -> streamsFromCall(plan, input));
     };
@@ -249,7 +251,11 @@ final class StagedStatement implements Execution {
     StageInput input = new StageInput(statement, fragment, id -> stage(id).files(), buckets);
     List<Piece> earlier = new ArrayList<>(log == null ? List.of() : log.pieces(input.key));
     earlier.addAll(lastFragments.contains(fragment.id()) ? carried : List.of());
-    Coverage coverage = new Coverage(input.units, earlier, log == null ? 0 : log.dealt(input.key));
+    PieceStage stage = newStage(input, earlier);
+    if (!stage.isComplete() && earlier.removeIf(Piece::cut)) {
+      stage = newStage(input, earlier);
+    }
+    Coverage coverage = stage.coverage;
     if (!coverage.finished().isEmpty()) {
       LOG.info(
           "query {}: fragment {} keeps {} pieces, with {} of {} rows",
@@ -259,12 +265,16 @@ final class StagedStatement implements Execution {
           coverage.coveredRows(),
           coverage.rows());
     }
+    return stage;
+  }
+
+  private PieceStage newStage(StageInput input, List<Piece> earlier) {
     return new PieceStage(
         statement,
         reserve,
         input,
-        coverage,
-        lastFragments.contains(fragment.id()) ? null : requireNonNull(log).folder());
+        new Coverage(input.units, earlier, log == null ? 0 : log.dealt(input.key)),
+        lastFragments.contains(input.fragment.id()) ? null : requireNonNull(log).folder());
   }
 
   private PieceStage stage(int fragment) {
@@ -361,10 +371,10 @@ final class StagedStatement implements Execution {
             task.rowsByNode(),
             task.writtenRows(),
             task.answers(),
-            task.failedRows());
-    stage.coverage.finish(piece);
+            task.failedRows(),
+            stage.wasCut(open, task.files().stream().mapToLong(Split::rows).sum()));
     storeFailure = null;
-    if (recorder != null) {
+    if (stage.finish(open, piece) && recorder != null) {
       recorder.add(piece);
     }
     if (stage.isComplete()) {

@@ -219,6 +219,7 @@ final class Task {
         rows,
         (long) (edges.scannedRows.sum() * decided),
         (long) Math.ceil(read * (1 - decided)),
+        counters.droppedRows(),
         edges.writtenRows.sum(),
         counters.answers(),
         counters.failedRows(),

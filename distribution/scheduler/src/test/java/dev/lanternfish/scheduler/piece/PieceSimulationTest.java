@@ -77,7 +77,7 @@ class PieceSimulationTest {
     InMemoryStore store = new InMemoryStore();
     List<String> links = new ArrayList<>();
     Piece clean =
-        new Piece("stage", List.of(1L), 0, List.of(), List.of(), List.of(), 0, 1, Map.of());
+        new Piece("stage", List.of(1L), 0, List.of(), List.of(), List.of(), 0, 1, Map.of(), false);
     Piece spoiled =
         new Piece(
             "stage",
@@ -88,7 +88,8 @@ class PieceSimulationTest {
             List.of(),
             0,
             1,
-            Map.of(Answer.Reason.CUT_OFF, 1L));
+            Map.of(Answer.Reason.CUT_OFF, 1L),
+            false);
     new PieceLog(store, "job/", 0, List.of(), links::addAll)
         .record(List.of(clean, spoiled), Map.of());
 
@@ -300,7 +301,8 @@ class PieceSimulationTest {
                 List.of(),
                 0,
                 0,
-                Map.of());
+                Map.of(),
+                false);
         coverage.finish(piece);
         unrecorded.add(piece);
       }

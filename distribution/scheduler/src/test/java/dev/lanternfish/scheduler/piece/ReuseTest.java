@@ -125,7 +125,7 @@ class ReuseTest {
 
   private static Piece piece(long unit, int resumes, Map<Answer.Reason, Long> failedRows) {
     return new Piece(
-        "stage", List.of(unit), resumes, List.of(), List.of(), List.of(), 1, 1, failedRows);
+        "stage", List.of(unit), resumes, List.of(), List.of(), List.of(), 1, 1, failedRows, false);
   }
 
   @Test
@@ -218,7 +218,8 @@ class ReuseTest {
             List.of(SqlType.BIGINT, SqlType.BYTEA),
             List.of(List.of(7L, Slices.utf8Slice("a.parquet"))));
     List<byte[]> pages = List.of(PageCodec.encode(page).getBytes());
-    var piece = new Piece("stage", List.of(1L), 0, List.of(), pages, List.of(), 7, 0, Map.of());
+    var piece =
+        new Piece("stage", List.of(1L), 0, List.of(), pages, List.of(), 7, 0, Map.of(), false);
 
     assertThat(piece.carriedOver().writtenFiles()).containsExactly(file);
   }

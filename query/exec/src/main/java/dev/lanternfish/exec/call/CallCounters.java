@@ -14,6 +14,7 @@ public final class CallCounters {
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
 
+  private final AtomicLong droppedRows = new AtomicLong();
   private final LongAdder slackWaitNanos;
 
   /**
@@ -69,7 +70,15 @@ public final class CallCounters {
     receivedRows.addAndGet(rows);
   }
 
-  void decided(int rows) {
+  void decided(int rows, WaitingRow.Fate fate) {
     decidedRows.addAndGet(rows);
+    if (fate == WaitingRow.Fate.DROPPED) {
+      droppedRows.addAndGet(rows);
+    }
+  }
+
+  /** The rows that a model predicate has rejected. */
+  public long droppedRows() {
+    return droppedRows.get();
   }
 }

@@ -344,7 +344,7 @@ final class CallOperator implements Operator {
       }
     }
     waitingRows -= rows.size();
-    counters.decided(rows.size());
+    counters.decided(rows.size(), fate);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,6 +27,9 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
   /** A job can redo no less than a split. */
   private static final double MOST_JOB_SPLIT_ROWS = 400_000;
 
+  /** Where fewer of a scan's rows reach the calls, one task reads too slowly to fill a quota. */
+  private static final double LEAST_SHARE_FOR_ONE_READER = 0.02;
+
   /** As many as ask at first. */
   private static final int ASKING_WORKERS = 8;
 
@@ -34,7 +38,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
       return planner.calls(calls, input);
     }
     if (input.ordered()) {
-      return inOrder(planner.calls(calls, inOrder(input)));
+      return staged(planner.calls(calls, staged(input)));
     }
     return planner.calls(
         calls,
@@ -43,8 +47,24 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
             : input);
   }
 
-  private Flow inOrder(Flow input) {
-    return flows.send(input, Partitioning.GATHER, Placement.SINGLE).withOrder(true);
+  /**
+   * The input of a job's calls that a LIMIT stops. Their pieces read one after the other, straight
+   * from a scan where they can, since staging reads all of a table however few rows are wanted.
+   */
+  Flow forLimitedPieces(Rel.Calls calls, Flow input) {
+    Optional<Scan> scan = streamedScan(input.node()).filter(_ -> input.isDistributed());
+    if (scan.isEmpty() || (takesSamples(calls) && !keepsPlaces(input.node()))) {
+      return staged(input);
+    }
+    double rows = estimator.of(calls.input()).rows();
+    return rows < LEAST_SHARE_FOR_ONE_READER * flows.estimatedRows(scan.get())
+            || rows * estimator.largestSplitShare(scan.get()) > MOST_JOB_SPLIT_ROWS
+        ? staged(input)
+        : new Flow(input.node(), input.columns(), Placement.SINGLE, List.of(), false);
+  }
+
+  Flow staged(Flow input) {
+    return flows.send(input, Partitioning.GATHER, Placement.SINGLE).withOrder(input.ordered());
   }
 
   private boolean needsSpreading(Rel.Calls calls, Flow input) {

@@ -37,6 +37,10 @@ final class FlowBuilder {
     return new Flow(node, columns, placement, hashedOn, false);
   }
 
+  double estimatedRows(PlanNode node) {
+    return annotations.estimatedRows(node).orElseThrow();
+  }
+
   /** Adds a node that leaves each row in its task, and in its order if it has one. */
   Flow then(Flow input, PlanNode node, List<Variable> columns) {
     return start(node, columns, input.placement(), input.hashedOn()).withOrder(input.ordered());

@@ -62,6 +62,7 @@ public final class PhysicalPlanner {
   private final CallPlanner callPlanner;
   private final CallInputs callInputs;
   private final Map<List<Object>, Supplier<Flow>> shared = new HashMap<>();
+  private final Set<Rel.Calls> dealtToPieces = Sets.newIdentityHashSet();
   private boolean makesCalls;
 
   /** That of the recursion whose step is being planned. */
@@ -130,6 +131,11 @@ public final class PhysicalPlanner {
                       needed,
                       limit.rowsRead()),
                   limit);
+          case Rel.Limit limit
+              when callInputs.job()
+                  && rounds == null
+                  && StoppedCalls.of(limit).orElse(null) instanceof StoppedCalls calls ->
+              limit(inPieces(calls, below, limit.rowsRead()), limit);
           case Rel.Join join ->
               joins.join(
                   join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
@@ -175,11 +181,19 @@ public final class PhysicalPlanner {
           flows.extend(input, new RowIds(input.node()), List.of(numbered.id()));
       case Rel.Calls calls when isShortList(calls.input()) && !input.isDistributed() ->
           callPlanner.calls(calls, input.withOrder(true));
+      case Rel.Calls calls when dealtToPieces.contains(calls) && !input.node().isPaced() ->
+          callPlanner.calls(calls, callInputs.forLimitedPieces(calls, input));
       case Rel.Calls calls ->
           readInPart || calls.isStopped() || rounds != null
               ? callPlanner.calls(calls, flows.gather(input))
               : callInputs.calls(calls, input, callPlanner);
     };
+  }
+
+  /** The calls and a LIMIT get a fragment of their own. Its pieces may give more rows together. */
+  private Flow inPieces(StoppedCalls calls, Set<Variable> needed, long wanted) {
+    dealtToPieces.add(calls.first());
+    return callInputs.staged(first(plan(calls.rows(), needed, false), wanted));
   }
 
   /** Answers about a few listed values leave in the list's order. */

@@ -27,7 +27,9 @@ class JobEndingsTest {
   private static final String SUBMIT =
       "SUBMIT JOB nightly AS CREATE TABLE digest AS SELECT * FROM generate_series(1, 9) AS id";
   private static final List<Piece> PIECES =
-      List.of(new Piece("stage", List.of(1L), 0, List.of(), List.of(), List.of(), 1, 1, Map.of()));
+      List.of(
+          new Piece(
+              "stage", List.of(1L), 0, List.of(), List.of(), List.of(), 1, 1, Map.of(), false));
 
   private final InMemoryStore store = new InMemoryStore();
   @AutoClose private final ScriptedCoordinator node = new ScriptedCoordinator("only", store);

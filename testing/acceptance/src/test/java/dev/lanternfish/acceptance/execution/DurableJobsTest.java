@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +35,9 @@ import org.junit.jupiter.api.Timeout;
 class DurableJobsTest {
   private static final int FILES = 12;
   private static final int ROWS = 1200;
+
+  /** Two workers, and the default sub-batch. */
+  private static final int SLACK = 2 * 16;
 
   private static final String SELECT = "SELECT id, $ask AS answer FROM ";
   private static final String CREATE = "CREATE TABLE $job AS " + SELECT;
@@ -56,6 +60,16 @@ class DurableJobsTest {
           "CREATE TABLE $job AS SELECT id, min(answer) AS answer FROM ("
               + SELECT
               + "tickets) a GROUP BY id",
+          "stopped",
+          "CREATE TABLE $job AS SELECT * FROM ("
+              + SELECT
+              + "tickets) a WHERE answer <> '' LIMIT "
+              + ROWS,
+          "stopped_in_order",
+          "CREATE TABLE $job AS SELECT id, answer FROM ("
+              + SELECT
+              + "tickets) a JOIN tens ON n = length(answer) % 10 ORDER BY id LIMIT "
+              + ROWS,
           "updated",
           UPDATE,
           "merged",
@@ -201,6 +215,46 @@ class DurableJobsTest {
                 return store.list("jobs/").isEmpty();
               }
             });
+  }
+
+  @Test
+  void piecesThatALimitStopsGiveTheFirstRowsAndAskAboutFewOthers() throws Exception {
+    String passing =
+        "SELECT id FROM tickets WHERE ai_filter('[tag:$job] ' || body, 'Is it?', model => '$job') ";
+    Map<String, String> plans =
+        Map.of(
+            "any_rows", passing + "LIMIT 120",
+            "last_rows", passing + "ORDER BY id DESC LIMIT 100 OFFSET 20",
+            "too_few", passing + "ORDER BY id LIMIT 1000");
+    for (Map.Entry<String, String> plan : plans.entrySet()) {
+      define(plan.getKey(), "CREATE");
+      submit(plan.getKey(), "CREATE TABLE $job AS " + plan.getValue());
+    }
+    Map<String, List<Long>> passes =
+        Maps.toMap(
+            plans.keySet(),
+            job ->
+                LongStream.rangeClosed(1, ROWS)
+                    .filter(id -> Answers.to("[tag:" + job + "] " + Rig.body(id)).yes(20))
+                    .boxed()
+                    .toList());
+
+    assertThat(ids("too_few")).isEqualTo(passes.get("too_few"));
+    List<Long> last = passes.get("last_rows").reversed();
+    assertThat(ids("last_rows")).isEqualTo(last.subList(20, 120));
+    assertThat(traffic("last_rows").arrivals).isLessThanOrEqualTo(ROWS + 1 - last.get(119) + SLACK);
+    assertThat(ids("any_rows"))
+        .hasSize(120)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(passes.get("any_rows"));
+    assertThat(traffic("any_rows").arrivals).isLessThan(ROWS * 3 / 4);
+  }
+
+  private List<Long> ids(String job) throws SQLException {
+    sql.run("WAIT FOR JOB " + job);
+    return sql.rows("SELECT id FROM " + job).stream()
+        .map(row -> Long.valueOf(row.getFirst()))
+        .toList();
   }
 
   @Test
