@@ -11,7 +11,6 @@ SELECT B'01'
 SELECT '10.0.0.1'::inet
 SELECT 1 FROM tickets FOR UPDATE
 SELECT 1 FROM tickets ORDER BY id USING <
-DELETE FROM nothing RETURNING n
 INSERT INTO nothing SELECT 1 WHERE false ON CONFLICT DO NOTHING
 CREATE INDEX ON nothing (n)
 CREATE TABLE keyed (n integer PRIMARY KEY)
@@ -24,7 +23,6 @@ SET work_mem = '64MB'
 SET enable_seqscan = on
 ALTER ROLE reference RESET ALL
 SELECT current_time
-SELECT 1 FROM tickets TABLESAMPLE SYSTEM (1) REPEATABLE (1)
 SELECT regexp_match('123', '(\d+)+')
 SELECT repeat('a', 5000) ~ '(?=a)a*a*a*b'
 SELECT ARRAY['tickets'::regclass]::text
@@ -59,3 +57,10 @@ SELECT rank('b') WITHIN GROUP (ORDER BY name) FROM agents
 UPDATE agents SET (agent, name) = ROW(v.*) FROM (VALUES (1, 'a')) v WHERE false
 CREATE TEMP SEQUENCE numbers
 CREATE VIEW checked AS SELECT * FROM agents WITH CHECK OPTION
+CREATE FUNCTION looping() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'
+CREATE FUNCTION several() RETURNS SETOF int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION two() RETURNS int LANGUAGE sql AS 'SELECT 1; SELECT 2'
+CREATE FUNCTION lending() RETURNS int SECURITY DEFINER RETURN 1
+CREATE FUNCTION giving(OUT n int) LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION anything(x anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1'
+COPY (DELETE FROM nothing RETURNING n) TO '/dev/null'

@@ -21,6 +21,8 @@ public final class TypeNames {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           "timetz",
+          "anyelement",
+          "anyarray",
           "time with time zone",
           "money",
           "inet",

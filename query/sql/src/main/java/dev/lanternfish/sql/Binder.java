@@ -7,10 +7,20 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.bind.StatementBinder;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Resolves names and types by PostgreSQL's rules, and builds relational algebra. */
 public final class Binder {
+  /**
+   * @param columnsUsed as in {@link BoundStatement.Rows}
+   */
+  public record SettledFunction(
+      FunctionDefinition definition, Map<QualifiedName, Set<String>> columnsUsed) {}
+
   private final CatalogView catalog;
   private final StatementContext context;
 
@@ -45,6 +55,11 @@ public final class Binder {
   /** A view's query as it is stored: its literals mean the same in any time zone, on any day. */
   public String settleView(String sql) {
     return StatementBinder.settleView(catalog, context, sql);
+  }
+
+  /** Likewise for a function, which must be valid. Its defaults are settled too. */
+  public SettledFunction settleFunction(QualifiedName name, FunctionDefinition function) {
+    return StatementBinder.settleFunction(catalog, context, name, function);
   }
 
   /** Likewise for a column's default. Fails unless it is a valid expression that fits the type. */

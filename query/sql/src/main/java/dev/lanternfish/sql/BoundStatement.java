@@ -12,6 +12,9 @@ import java.util.function.Function;
 
 /** A data statement with every name and type resolved. */
 public sealed interface BoundStatement {
+  /** The query that makes all its model calls. */
+  Query query();
+
   /**
    * A query, or the query of CREATE TABLE AS.
    *
@@ -24,25 +27,35 @@ public sealed interface BoundStatement {
   record Append(Relation.Table table, Query query) implements BoundStatement {}
 
   /**
-   * UPDATE, DELETE or MERGE. One run of {@code changes} decides everything, and makes every model
-   * call. Its rows are stored, and the table's files are written anew from them.
+   * UPDATE, DELETE, MERGE, or an INSERT with RETURNING. One run of {@code changes} decides
+   * everything, and makes every model call. Its rows are stored, and the table's files are written
+   * anew from them.
    *
    * @param changes a row for each that is updated, deleted or inserted
    * @param columns those of {@code changes}
+   * @param returned the last columns of {@code changes}, for RETURNING
+   * @param decidesEveryRow whether it would have acted on any row that the table gains meanwhile
    * @param stored takes where those rows were stored
    */
   record Rewrite(
       Relation.Table table,
       Query changes,
       List<Column> columns,
+      List<Column> returned,
+      boolean decidesEveryRow,
       Function<ScanSource, StoredChanges> stored)
       implements BoundStatement {
     /** The columns of {@code changes} that come before the new row. */
     public static final int FIRST_VALUE = 3;
 
+    @Override
+    public Query query() {
+      return changes;
+    }
+
     /** Empty if rows are only deleted. */
     public List<Term> newRow() {
-      return changes.outputs().subList(FIRST_VALUE, changes.outputs().size());
+      return changes.outputs().subList(FIRST_VALUE, changes.outputs().size() - returned.size());
     }
   }
 
@@ -53,6 +66,8 @@ public sealed interface BoundStatement {
      * rows that MERGE inserts are counted under a NULL file.
      */
     Query countByFile();
+
+    Query returned();
 
     /**
      * The rows that replace those files, in parts to write one by one, shaped as for {@link

@@ -7,6 +7,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public interface CatalogView {
 
   /** Fails with 42501 unless the user holds the privilege. */
   void checkPrivilege(Relation relation, Privilege privilege);
+
+  /** As for SELECT, though it reads only the rows that the statement writes. */
+  default void checkReturning(Relation.Table table) {
+    checkPrivilege(table, Privilege.SELECT);
+  }
 
   /** Whether the statement's own user, and not a view's owner, may read all rows of a table. */
   boolean isOpenToUser(Relation.Table table);
@@ -60,4 +66,17 @@ public interface CatalogView {
    * as {@code regclassout(oid)}, which returns text; likewise for the other {@code reg} types.
    */
   Optional<CatalogFunction> function(String name, int argumentCount);
+
+  /** The functions of that name that users made, in the order of the search path. */
+  default List<UserFunction> userFunctions(QualifiedName name) {
+    return List.of();
+  }
+
+  /**
+   * The catalog in which a function's body is bound, with the privileges of the statement's user.
+   * Fails with 42501 unless they may call it.
+   */
+  default CatalogView insideFunction(UserFunction function) {
+    return this;
+  }
 }

@@ -56,10 +56,12 @@ final class FakeCatalog implements CatalogView {
   }
 
   private static Relation table(SchemaStatement.CreateTable table) {
-    List<Column> columns = table.columns().stream().map(ColumnDefinition::column).toList();
+    List<ColumnDefinition> definitions =
+        table.columns().stream().map(ColumnDefinition.class::cast).toList();
+    List<Column> columns = definitions.stream().map(ColumnDefinition::column).toList();
     return new Relation.Table(
         inPublic(table.name()),
-        table.columns(),
+        definitions,
         new ScanSource.Table(table.name().name(), columns, "metadata"));
   }
 

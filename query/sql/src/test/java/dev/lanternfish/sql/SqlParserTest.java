@@ -99,7 +99,6 @@ class SqlParserTest {
           CREATE INDEX ON t (a) | 0A000 | CREATE INDEX is not supported
           CREATE TABLE t (a int PRIMARY KEY) | 0A000 | a constraint other than NOT NULL is not supported
           INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING | 0A000 | ON CONFLICT is not supported
-          DELETE FROM t RETURNING a | 0A000 | RETURNING is not supported
           """)
   void namesWhatIsWrong(String sql, String state, String message) {
     assertThat(failure(sql))

@@ -46,7 +46,7 @@ final class TableMerge {
         TableEntry theirs = found.orElseThrow(() -> ConflictException.on(before.name()));
         yield Optional.of(change.movedTo(theirs, merge(change, before, theirs, maxCost)));
       }
-      case ROWS -> throw ConflictException.on(before.name());
+      case ROWS -> throw ConflictException.of(new ConflictException.Race(before.name(), true));
     };
   }
 

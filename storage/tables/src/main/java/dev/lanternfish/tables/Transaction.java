@@ -211,6 +211,11 @@ public final class Transaction implements AutoCloseable {
     record(name, changeOf(name).then(entry(name), Reliance.SHAPE, Set.of()));
   }
 
+  /** Changes nothing, but conflicts with a transaction that changes the table in any way first. */
+  public void relyOnRows(TableName name) {
+    record(name, changeOf(name).then(entry(name), Reliance.ROWS, Set.of()));
+  }
+
   /**
    * Says that the rows about to be written depend on which rows the table lacks. Writing them then
    * conflicts with a transaction that first adds rows which may be the same.

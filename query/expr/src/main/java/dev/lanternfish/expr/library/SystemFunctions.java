@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -9,6 +10,7 @@ import dev.lanternfish.expr.value.Errors;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 
 /** Functions about the statement itself, and those that only the binder calls. */
@@ -18,6 +20,19 @@ final class SystemFunctions {
   static void declare(Library library) {
     // The number keeps two equal expressions from being taken for one.
     library.add("numbered_draw(T, int4) T", row -> row.value(0));
+    // A repeatable sample draws by a row's place. A file keeps its own name when its store moves.
+    library.add(
+        "sample_stream(text, float8) bigint",
+        row ->
+            Hashing.murmur3_128()
+                .newHasher()
+                .putUnencodedChars(row.text(0).substring(row.text(0).lastIndexOf('/') + 1))
+                .putDouble(row.real(1))
+                .hash()
+                .asLong());
+    library.add(
+        "sample_draw(bigint, bigint) float8",
+        row -> new SplittableRandom(row.whole(0) + row.whole(1)).nextDouble());
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));

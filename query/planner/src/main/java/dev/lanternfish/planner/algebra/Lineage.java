@@ -34,6 +34,7 @@ public final class Lineage {
 
   private final Map<Variable, StoredColumn> stored = new HashMap<>();
   private final ListMultimap<Variable, Term> madeFrom = ArrayListMultimap.create();
+  private final Map<Variable, Term> computed = new HashMap<>();
   private final List<Term.ModelAnswer> calls = new ArrayList<>();
   private final Map<Term, List<Variable>> recursions = new HashMap<>();
   private final Set<Object> seen = Sets.newIdentityHashSet();
@@ -143,10 +144,18 @@ public final class Lineage {
   }
 
   private void assign(List<Assignment> assignments) {
-    assignments.forEach(each -> madeFrom.put(each.variable(), each.value()));
+    for (Assignment each : assignments) {
+      madeFrom.put(each.variable(), each.value());
+      computed.put(each.variable(), each.value());
+    }
   }
 
   private void pair(List<Variable> variables, List<? extends Term> values) {
     Streams.forEachPair(variables.stream(), values.stream(), madeFrom::put);
+  }
+
+  /** The one term that a variable stands for, if it only names an expression. */
+  public Optional<Term> definition(Variable variable) {
+    return Optional.ofNullable(computed.get(variable));
   }
 }

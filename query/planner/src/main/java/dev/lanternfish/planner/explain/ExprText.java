@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Prints expressions over a row with these column names, much as SQL would. */
-record ExprText(List<String> names, ZoneId zone) {
-  private static final int MAX_CONSTANT_LENGTH = 60;
+record ExprText(List<String> names, ZoneId zone, int maxConstantLength) {
+  ExprText(List<String> names, ZoneId zone) {
+    this(names, zone, 60);
+  }
 
   String of(Expr expr) {
     List<Expr> arguments = expr.arguments();
@@ -76,7 +78,8 @@ record ExprText(List<String> names, ZoneId zone) {
   }
 
   ExprText followedBy(List<String> more) {
-    return new ExprText(Stream.concat(names.stream(), more.stream()).toList(), zone);
+    return new ExprText(
+        Stream.concat(names.stream(), more.stream()).toList(), zone, maxConstantLength);
   }
 
   private String infix(List<Expr> operands, String operator) {
@@ -108,7 +111,7 @@ record ExprText(List<String> names, ZoneId zone) {
       return value == null ? "NULL" : value.toString();
     }
     String text =
-        Ascii.truncate(TextFormat.format(constant.type(), value, zone), MAX_CONSTANT_LENGTH, "...");
+        Ascii.truncate(TextFormat.format(constant.type(), value, zone), maxConstantLength, "...");
     return Category.of(constant.type()) == Category.NUMBER
         ? text
         : "'" + text.replace("'", "''").replace('\n', ' ') + "'";

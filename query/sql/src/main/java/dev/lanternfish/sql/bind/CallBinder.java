@@ -9,7 +9,9 @@ import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.Expression.Aggregation;
 import dev.lanternfish.sql.syntax.Expression.Call;
@@ -21,9 +23,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds what a call's name means: syntax, a model function, the catalog's or a built-in. */
+/** Finds what a call's name means: syntax, a model function, a built-in or a user's. */
 final class CallBinder {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
+  private static final Set<String> SPECIAL =
+      Set.of(
+          "coalesce",
+          "grouping",
+          "merge_action",
+          "nullif",
+          "greatest",
+          "least",
+          "pg_typeof",
+          "pg_input_is_valid",
+          RowBinder.EXPAND_ARRAY);
   private static final Map<String, String> SYNONYMS =
       Map.of(
           "row_to_json",
@@ -75,7 +88,22 @@ final class CallBinder {
     this.typing = scope.typing();
   }
 
+  static boolean isBuiltIn(QualifiedName function, int arguments, CatalogView catalog) {
+    String name = function.name();
+    return (function.schema() == null || SCHEMAS.contains(function.schema()))
+        && (Functions.kindOf(name).isPresent()
+            || ModelCallBinder.isModelFunction(name)
+            || SYNONYMS.containsKey(name)
+            || CAST_FUNCTIONS.contains(name)
+            || SPECIAL.contains(name)
+            || catalog.function(name, arguments).isPresent());
+  }
+
   Term bind(Call call) {
+    return UserCallBinder.of(call, scope).map(UserCallBinder::bind).orElseGet(() -> builtin(call));
+  }
+
+  private Term builtin(Call call) {
     checkSchema(call);
     if (ModelCallBinder.isModelFunction(call.name())) {
       return new ModelCallBinder(scope).bind(call);
@@ -98,6 +126,14 @@ final class CallBinder {
       return generators()
           .forbidIn(
               "COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
+    }
+    if (name.equals("merge_action") && written.isEmpty()) {
+      if (!scope.isColumn(Returning.ACTION)) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "merge_action() can only be used in the RETURNING list of a MERGE");
+      }
+      return scope.column(List.of(Returning.ACTION));
     }
     if (name.equals("grouping")) {
       List<Term> keys = scope.level().aggregateInput(() -> scope.bindAll(written));

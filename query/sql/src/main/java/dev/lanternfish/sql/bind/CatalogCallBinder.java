@@ -47,27 +47,13 @@ final class CatalogCallBinder {
             argument -> values.add(typing.constant(argument, "an argument of " + name)));
         yield new Term.Literal(computed.resultType(), computed.body().apply(values));
       }
-      case CatalogFunction.Inlined inlined -> inline(inlined, arguments);
+      case CatalogFunction.Inlined inlined -> inline(name, inlined, arguments);
     };
   }
 
-  private Term inline(CatalogFunction.Inlined function, List<Term> arguments) {
-    Environment environment = scope.environment();
-    Scope body =
-        Scope.root(
-            environment.forStoredText(
-                environment.catalog(), new Parameters.Arguments(argumentsOverGroups(arguments))));
+  private Term inline(String name, CatalogFunction.Inlined function, List<Term> arguments) {
+    Scope body = scope.insideFunction(scope.environment().catalog(), name, List.of(), arguments);
     Term value = body.bind(StatementParser.parseExpression(function.expression()));
     return typing.cast(value, function.resultType(), CastContext.EXPLICIT);
-  }
-
-  /** The body may put its arguments in a subquery, where nothing would rewrite them later. */
-  private List<Term> argumentsOverGroups(List<Term> arguments) {
-    Grouping grouping = scope.level().grouping();
-    return scope.clause().followsGrouping()
-        ? arguments.stream()
-            .map(argument -> grouping.fromSubquery(argument, scope.source()))
-            .toList()
-        : arguments;
   }
 }

@@ -12,53 +12,54 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.syntax.Change;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The rows that a change has stored. Each has the file and position of the row that it removes,
- * which are NULL for an insert, whether it is a deletion, and otherwise the whole new row.
+ * which are NULL for an insert, whether it is a deletion, and otherwise the whole new row. Then
+ * comes what RETURNING gives.
  *
+ * @param width of the new row, or 0 if every row is a deletion
  * @param mayRepeat whether two may remove the same row, which is an error
  */
-record ChangedRows(Target target, Output stored, boolean mayRepeat)
+record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
     implements BoundStatement.StoredChanges {
   private static final int FIRST_VALUE = BoundStatement.Rewrite.FIRST_VALUE;
 
   /** So many new rows can be sent to every worker, to be put in the places of the old ones. */
   private static final long MAX_REPLACED_IN_PLACE = 100_000;
 
-  /**
-   * @param newRow empty if every row is a deletion
-   */
   static BoundStatement rewrite(
-      Target target,
-      Rel rows,
-      List<Term> place,
-      Term deleted,
-      List<Term> newRow,
-      boolean mayRepeat) {
-    List<Term> outputs = Terms.concat(Terms.concat(place, List.of(deleted)), newRow);
-    List<String> names =
-        Terms.concat(
-            List.of("file", "position", "deleted"),
-            target.columns().stream().map(column -> "new_" + column.name()).toList());
+      Change change, Target target, Returning rows, List<Term> place, Term deleted) {
+    List<Term> newRow = change instanceof Change.Delete ? List.of() : rows.row();
+    List<Term> outputs = new ArrayList<>(Terms.concat(place, List.of(deleted)));
     List<Column> columns =
-        IntStream.range(0, outputs.size())
-            .mapToObj(
-                i ->
-                    new Column(
-                        names.get(i),
-                        i < FIRST_VALUE
-                            ? outputs.get(i).type()
-                            : target.columns().get(i - FIRST_VALUE).type()))
-            .toList();
+        new ArrayList<>(
+            List.of(
+                new Column("file", SqlType.TEXT),
+                new Column("position", SqlType.BIGINT),
+                new Column("deleted", SqlType.BOOLEAN)));
+    outputs.addAll(newRow);
+    target.columns().stream()
+        .limit(newRow.size())
+        .forEach(column -> columns.add(new Column("new_" + column.name(), column.type())));
+    for (Field field : rows.fields()) {
+      outputs.add(field.value());
+      columns.add(new Column("returned_" + columns.size(), field.value().type()));
+    }
     return new BoundStatement.Rewrite(
         target.table(),
-        new Query(rows, outputs),
+        new Query(rows.rel(), outputs),
         columns,
-        source -> new ChangedRows(target, TableBinder.scan(source), mayRepeat));
+        rows.fields().stream()
+            .map(field -> new Column(field.name(), field.value().type()))
+            .toList(),
+        change instanceof Change.Merge merge && !merge.notMatchedBySource().isEmpty(),
+        source ->
+            new ChangedRows(
+                target, TableBinder.scan(source), newRow.size(), change instanceof Change.Merge));
   }
 
   private Term file() {
@@ -74,7 +75,13 @@ record ChangedRows(Target target, Output stored, boolean mayRepeat)
   }
 
   private List<Term> newRow() {
-    return stored.values().subList(FIRST_VALUE, stored.fields().size());
+    return stored.values().subList(FIRST_VALUE, FIRST_VALUE + width);
+  }
+
+  @Override
+  public Query returned() {
+    return new Query(
+        stored.rel(), stored.values().subList(FIRST_VALUE + width, stored.fields().size()));
   }
 
   @Override

@@ -16,7 +16,9 @@ enum Clause {
   VALUES("VALUES"),
   LIMIT("LIMIT or OFFSET"),
   ASSIGNMENT("assignments"),
-  DEFAULT("DEFAULT expressions");
+  RETURNING("RETURNING"),
+  DEFAULT("DEFAULT expressions"),
+  FUNCTION_BODY("a function's expression");
 
   private final String description;
 

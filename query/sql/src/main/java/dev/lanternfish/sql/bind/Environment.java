@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /**
  * What names other than columns mean at some place in a statement.
  *
- * @param stored whether this is the text of a view, a default or a catalog function
+ * @param stored whether this is the text of a view, a default or a function
  */
 record Environment(
     CatalogView catalog,
@@ -29,6 +29,10 @@ record Environment(
     Map<String, Supplier<Output>> tables = new HashMap<>(commonTables);
     tables.put(name, table);
     return new Environment(catalog, typing, findings, parameters, tables, stored);
+  }
+
+  Environment with(Parameters others) {
+    return new Environment(catalog, typing, findings, others, commonTables, stored);
   }
 
   /** Stored text sees nothing of the statement that uses it. */

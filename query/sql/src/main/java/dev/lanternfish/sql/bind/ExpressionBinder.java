@@ -39,7 +39,9 @@ final class ExpressionBinder {
       case Expression.UntypedLiteral literal -> untyped(literal);
       case Expression.BooleanLiteral literal -> literal.value() ? Terms.TRUE : Terms.FALSE;
       case Expression.Parameter parameter ->
-          scope.findings().repeated(scope.environment().parameters().get(parameter.number()));
+          scope
+              .findings()
+              .repeated(scope.environment().parameters().get(parameter.number(), scope));
       case Expression.Prefix prefix -> typing.call(prefix.operator(), bind(prefix.operand()));
       case Expression.Infix infix when infix.left() instanceof Expression.Row ->
           predicates.rowComparison(infix);

@@ -42,7 +42,9 @@ final class FunctionTableBinder {
   Source bind(FromItem.FunctionTable table) {
     scope.findings().countSource();
     Call first = table.calls().getFirst();
-    table.calls().forEach(CallBinder::checkSchema);
+    table.calls().stream()
+        .filter(call -> UserCallBinder.of(call, scope).isEmpty())
+        .forEach(CallBinder::checkSchema);
     String name = table.alias() == null ? first.name() : table.alias().name();
     boolean alone = table.calls().size() == 1 && !table.ordinality();
     Output output;

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -13,6 +14,7 @@ import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** INSERT. */
@@ -25,12 +27,23 @@ final class InsertBinder {
     target.check(Privilege.INSERT);
     QueryExpression source = insert.source();
     boolean bare = source.equals(QueryExpression.of(source.body()));
-    return append(
+    BoundStatement.Append append =
+        append(
+            target,
+            insert.columns(),
+            bare && source.body() instanceof QueryBody.ValuesList values
+                ? values(target, insert.columns(), values, scope)
+                : QueryBinder.bind(source, scope));
+    if (insert.returning().isEmpty()) {
+      return append;
+    }
+    Query rows = append.query();
+    return ChangedRows.rewrite(
+        insert,
         target,
-        insert.columns(),
-        bare && source.body() instanceof QueryBody.ValuesList values
-            ? values(target, insert.columns(), values, scope)
-            : QueryBinder.bind(source, scope));
+        Returning.bind(insert, target, rows.rel(), rows.outputs(), scope, UnaryOperator.identity()),
+        List.of(Terms.nullOf(SqlType.TEXT), Terms.nullOf(SqlType.BIGINT)),
+        Terms.FALSE);
   }
 
   static BoundStatement.Append append(Target target, List<String> columns, Output input) {

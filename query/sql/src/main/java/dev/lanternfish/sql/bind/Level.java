@@ -1,7 +1,9 @@
 package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.WindowSpecification;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -12,6 +14,7 @@ final class Level {
   private final Generators groupKeyGenerators = new Generators();
   private final Generators generators = new Generators();
   private final Map<String, WindowSpecification> namedWindows;
+  private final Map<Object, Term> callsInKeys = new HashMap<>();
   private int localReferences;
   private int outerReferences;
 
@@ -21,6 +24,11 @@ final class Level {
 
   Grouping grouping() {
     return grouping;
+  }
+
+  /** What the calls of users' functions in GROUP BY became. */
+  Map<Object, Term> callsInKeys() {
+    return callsInKeys;
   }
 
   Windows windows() {

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** MERGE: each source row is joined to the target rows that it matches, and picks a clause. */
+/**
+ * MERGE: the source is joined to the target, and each pair, or row without a match, picks a clause.
+ */
 final class MergeBinder {
   private static final Term NO_ACTION = Terms.integer(0);
 
@@ -25,7 +27,7 @@ final class MergeBinder {
   private final StoredRows rows;
   private final Source source;
   private final Scope both;
-  private final Scope sourceAlone;
+  private final Scope outer;
 
   /** The number, from 1, of the clause that a row takes, or 0. */
   private final Variable action = new Variable("action", SqlType.INTEGER);
@@ -41,9 +43,10 @@ final class MergeBinder {
   private MergeBinder(Change.Merge merge, Scope outer) {
     target = Target.of(merge, outer.environment());
     rows = StoredRows.scan(target, merge.target().alias());
-    source = new FromBinder(outer).bind(List.of(merge.source()));
+    Source written = new FromBinder(outer).bind(List.of(merge.source()));
+    source = merge.notMatchedBySource().isEmpty() ? written : written.asOptional();
     both = outer.inner(rows.source().with(source, rows.all()), Clause.JOIN);
-    sourceAlone = outer.inner(source, Clause.JOIN);
+    this.outer = outer;
     branches = target.columns().stream().<List<Term>>map(_ -> new ArrayList<>()).toList();
   }
 
@@ -54,14 +57,29 @@ final class MergeBinder {
   private BoundStatement bind(Change.Merge merge) {
     Term on = both.condition(merge.on(), "JOIN/ON");
     Term ifMatched = chooseAction(merge.matched(), both);
-    Term ifNot = chooseAction(merge.notMatched(), sourceAlone);
+    Term ifNot = chooseAction(merge.notMatched(), outer.inner(source, Clause.JOIN));
+    Term ifNoSource =
+        chooseAction(merge.notMatchedBySource(), outer.inner(rows.source(), Clause.JOIN));
     rows.checkReadable();
 
     List<Term> place = List.of(rows.file(), rows.position());
     List<Term> oldRow = rows.values();
     Rel pairs;
     Term chosen;
-    if (ifMatched.equals(NO_ACTION)) {
+    if (!ifNoSource.equals(NO_ACTION)) {
+      Assignment present = Assignment.of("present", Terms.TRUE);
+      pairs =
+          new Rel.Join(
+              ifNot.equals(NO_ACTION) ? JoinKind.RIGHT : JoinKind.FULL,
+              new Rel.Compute(source.rel(), List.of(present)),
+              rows.all(),
+              on);
+      chosen =
+          Terms.choose(
+              List.of(
+                  Terms.isNull(present.variable()), ifNoSource, Terms.isNull(rows.file()), ifNot),
+              ifMatched);
+    } else if (ifMatched.equals(NO_ACTION)) {
       pairs = new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on))));
       chosen = ifNot;
       place = nulls(place);
@@ -81,7 +99,23 @@ final class MergeBinder {
       acting = join.apply(acting);
     }
     List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
-    return ChangedRows.rewrite(target, acting, place, Terms.or(deletes), newRow, true);
+    Term deleted = Terms.or(deletes);
+    Term actionName =
+        Terms.choose(
+            List.of(
+                deleted,
+                Terms.text("DELETE"),
+                Terms.isNull(place.getFirst()),
+                Terms.text("INSERT")),
+            Terms.text("UPDATE"));
+    Scope withAction =
+        outer.inner(
+            new Source(Rel.ONE_ROW, List.of(new Field(Returning.ACTION, actionName)), List.of()),
+            Clause.FROM);
+    Returning returning =
+        Returning.bind(
+            merge, target, acting, newRow, withAction, own -> source.with(own, own.rel()));
+    return ChangedRows.rewrite(merge, target, returning, place, deleted);
   }
 
   private static List<Term> nulls(List<Term> terms) {

@@ -80,6 +80,15 @@ final class ModelCallBinder {
           arguments,
           AgreementBinder.bind(call, function, scope));
     }
+    if (Set.of(ERROR, SOURCE).contains(call.name())
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof Call inner
+        && UserCallBinder.of(inner, scope).orElse(null) instanceof UserCallBinder own) {
+      return own.bind(
+          (body, inside) ->
+              inside.bind(
+                  new Call(call.function(), List.of(body), Map.of(), call.aggregation(), null)));
+    }
     return switch (call.name()) {
       case ERROR -> error(call);
       case SOURCE -> source(call);

@@ -9,30 +9,71 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** What {@code $n} stands for. */
 sealed interface Parameters {
-  Parameters NONE = new Arguments(List.of());
+  Parameters NONE = new Given(List.of());
 
-  Term get(int number);
+  Term get(int number, Scope scope);
+
+  /** A function's parameter by its name, which the function's own may qualify. */
+  default Optional<Term> named(List<String> parts, Scope scope) {
+    return Optional.empty();
+  }
 
   /** Values that the client sent. */
   record Given(List<Expr.Constant> values) implements Parameters {
     @Override
-    public Term get(int number) {
+    public Term get(int number, Scope scope) {
       Expr.Constant constant = at(values, number);
       return new Term.Literal(constant.type(), constant.value());
     }
   }
 
-  /** The arguments of an inlined function. */
-  record Arguments(List<Term> values) implements Parameters {
+  /**
+   * The arguments of an inlined function.
+   *
+   * @param names of the first so many; empty for one that has none
+   * @param forSubquery makes a term of the caller's fit to stand in a subquery, where no later step
+   *     would rewrite it over the caller's groups
+   */
+  record Arguments(
+      String function,
+      List<String> names,
+      List<Term> values,
+      UnaryOperator<Term> forSubquery,
+      Set<Integer> used)
+      implements Parameters {
+    Arguments(
+        String function, List<String> names, List<Term> values, UnaryOperator<Term> forSubquery) {
+      this(function, names, values, forSubquery, new HashSet<>());
+    }
+
     @Override
-    public Term get(int number) {
-      return at(values, number);
+    public Term get(int number, Scope scope) {
+      Term value = at(values, number);
+      boolean inSubquery = scope.outer() != null;
+      // Each place would draw a value of its own.
+      if ((!used.add(number) || inSubquery) && Typing.draws(value)) {
+        throw SqlException.unsupported(
+            "a random value for a parameter that " + function + " uses twice or in a subquery");
+      }
+      return inSubquery ? forSubquery.apply(value) : value;
+    }
+
+    @Override
+    public Optional<Term> named(List<String> parts, Scope scope) {
+      int index = names.indexOf(parts.getLast());
+      return index >= 0 && (parts.size() == 1 || parts.equals(List.of(function, parts.getLast())))
+          ? Optional.of(get(index + 1, scope))
+          : Optional.empty();
     }
   }
 
@@ -46,7 +87,7 @@ sealed interface Parameters {
     }
 
     @Override
-    public Term get(int number) {
+    public Term get(int number, Scope scope) {
       while (placeholders.size() < number) {
         add(SqlType.UNKNOWN);
       }

@@ -7,12 +7,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,24 @@ record Scope(
 
   Scope with(Environment other) {
     return new Scope(other, outer, source, level, clause);
+  }
+
+  /**
+   * The scope of the body of a function that is called here.
+   *
+   * @param names of its parameters
+   */
+  Scope insideFunction(
+      CatalogView catalog, String function, List<String> names, List<Term> arguments) {
+    UnaryOperator<Term> forSubquery = UnaryOperator.identity();
+    if (clause.followsGrouping()) {
+      forSubquery = term -> level.grouping().fromSubquery(term, source);
+    } else if (outer == null && environment.parameters() instanceof Parameters.Arguments callers) {
+      forSubquery = callers.forSubquery();
+    }
+    return root(environment.forStoredText(
+            catalog, new Parameters.Arguments(function, names, arguments, forSubquery)))
+        .in(Clause.FUNCTION_BODY);
   }
 
   Typing typing() {
@@ -71,6 +91,12 @@ record Scope(
   Term column(List<String> parts) {
     String name = parts.getLast();
     List<String> qualifier = parts.subList(0, parts.size() - 1);
+    boolean isColumn = qualifier.isEmpty() ? isColumn(name) : table(qualifier).isPresent();
+    Optional<Term> parameter =
+        isColumn ? Optional.empty() : environment.parameters().named(parts, this);
+    if (parameter.isPresent()) {
+      return findings().repeated(parameter.get());
+    }
     if (!qualifier.isEmpty()) {
       Scope owner = owner(qualifier);
       return Source.find(owner.source.table(qualifier).orElseThrow().fields(), name)
@@ -110,9 +136,7 @@ record Scope(
     return switch (expression) {
       case Expression.Star star -> star.qualifier();
       case Expression.ColumnName(List<String> parts)
-          when parts.size() == 1
-              && nearest(source -> Source.find(source.fields(), parts.getFirst()).isPresent())
-                  .isEmpty() ->
+          when parts.size() == 1 && !isColumn(parts.getFirst()) ->
           parts;
       default -> List.of();
     };
@@ -130,6 +154,10 @@ record Scope(
             ? source.fields()
             : owner.source.table(qualifier).orElseThrow().fields();
     return fields.stream().map(field -> new Field(field.name(), read(field, owner))).toList();
+  }
+
+  boolean isColumn(String name) {
+    return nearest(source -> Source.find(source.fields(), name).isPresent()).isPresent();
   }
 
   private Optional<Source.Table> table(List<String> qualifier) {

@@ -8,6 +8,8 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.Binder;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.CatalogView;
@@ -16,8 +18,11 @@ import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The binder's entry points, which {@link Binder} documents. */
 public final class StatementBinder {
@@ -30,9 +35,13 @@ public final class StatementBinder {
       List<SqlType> declared) {
     Parameters.Inferred parameters = new Parameters.Inferred(declared);
     BoundStatement bound = bind(statement, Environment.start(catalog, context, parameters));
-    boolean hasRows = statement instanceof DataStatement.Query;
-    return new Description(
-        parameters.types(), hasRows ? ((BoundStatement.Rows) bound).columns() : List.of());
+    List<Column> columns =
+        switch (bound) {
+          case BoundStatement.Rows rows when statement.returnsRows() -> rows.columns();
+          case BoundStatement.Rewrite rewrite -> rewrite.returned();
+          default -> List.of();
+        };
+    return new Description(parameters.types(), columns);
   }
 
   public static BoundStatement bind(
@@ -69,6 +78,45 @@ public final class StatementBinder {
         sql,
         plain(catalog, context),
         environment -> QueryBinder.typed(StatementParser.parseQuery(sql), Scope.root(environment)));
+  }
+
+  public static Binder.SettledFunction settleFunction(
+      CatalogView catalog,
+      StatementContext context,
+      QualifiedName name,
+      FunctionDefinition function) {
+    if (CallBinder.isBuiltIn(
+        new QualifiedName(null, name.name()), function.parameters().size(), catalog)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_FUNCTION, "there is a built-in function named " + name.name());
+    }
+    List<Term> placeholders =
+        function.parameters().stream()
+            .<Term>map(parameter -> new Variable(parameter.name(), parameter.type()))
+            .toList();
+    Environment environment =
+        Environment.start(catalog, context, new Parameters.Inferred(List.of()))
+            .with(
+                new Parameters.Arguments(
+                    name.name(),
+                    UserCallBinder.names(function),
+                    placeholders,
+                    UnaryOperator.identity()));
+    Scope scope = Scope.root(environment).in(Clause.FUNCTION_BODY);
+    String sql =
+        settle(
+            function.sql(),
+            environment,
+            _ ->
+                UserCallBinder.result(
+                    scope.bind(UserCallBinder.body(function.sql())), function, scope.typing()));
+    List<ColumnDefinition> parameters =
+        function.parameters().stream()
+            .map(parameter -> settleDefault(catalog, context, parameter))
+            .toList();
+    return new Binder.SettledFunction(
+        new FunctionDefinition(parameters, function.result(), function.strict(), sql),
+        environment.findings().columnsUsed());
   }
 
   private static String settle(String sql, Environment environment, Consumer<Environment> bind) {

@@ -23,13 +23,16 @@ record StoredRows(
     Rel.Scan scan = (Rel.Scan) columns.rel();
     Variable file = new Variable("file", SqlType.TEXT);
     Variable position = new Variable("position", SqlType.BIGINT);
-    Rel placed =
-        new Rel.Scan(
-            scan.source(),
-            Terms.concat(scan.variables(), List.of(file, position)),
-            Terms.concat(scan.positions(), List.of(Scan.FILE_PATH, Scan.ROW_POSITION)));
+    Rel placed = withPlaces(scan, file, position);
     Source source = Source.of(columns.over(placed), target.table().name(), alias);
     return new StoredRows(target, source, columns.values(), file, position);
+  }
+
+  static Rel withPlaces(Rel.Scan scan, Variable file, Variable position) {
+    return new Rel.Scan(
+        scan.source(),
+        Terms.concat(scan.variables(), List.of(file, position)),
+        Terms.concat(scan.positions(), List.of(Scan.FILE_PATH, Scan.ROW_POSITION)));
   }
 
   Rel all() {

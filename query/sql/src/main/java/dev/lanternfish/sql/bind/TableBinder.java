@@ -97,15 +97,39 @@ final class TableBinder {
       throw new SqlException(
           SqlState.INVALID_TABLESAMPLE_ARGUMENT, "sample percentage must be between 0 and 100");
     }
+    Output drawn =
+        sample.seed() instanceof Expression seed
+            ? drawByPlace(table.rel(), seed, scope)
+            : new Output(table.rel(), List.of(new Field("draw", typing.call("random"))));
     // A condition that reads no column could be tested once for all rows, or after a join.
     Assignment draw =
-        Assignment.of("draw", typing.call("*", typing.call("random"), Terms.integer(100)));
+        Assignment.of("draw", typing.call("*", drawn.values().getFirst(), Terms.integer(100)));
     return new Source(
         new Rel.Filter(
-            new Rel.Compute(table.rel(), List.of(draw)),
+            new Rel.Compute(drawn.rel(), List.of(draw)),
             Terms.compare("<", draw.variable(), percent)),
         table.fields(),
         table.tables());
+  }
+
+  /** A number from 0 to 1 that stays the same while a row stays where it is. */
+  private static Output drawByPlace(Rel table, Expression written, Scope scope) {
+    if (!(table instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Table)) {
+      throw SqlException.unsupported("a REPEATABLE sample of anything but a stored table");
+    }
+    Typing typing = scope.typing();
+    Term seed =
+        typing.required(
+            scope.inner(Source.NONE, Clause.FROM).bind(written), SqlType.DOUBLE, "REPEATABLE");
+    if (typing.constant(seed, "a sample's seed") == null && !typing.isDescribing()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLESAMPLE_REPEAT, "TABLESAMPLE REPEATABLE parameter cannot be null");
+    }
+    Variable file = new Variable("file", SqlType.TEXT);
+    Variable position = new Variable("position", SqlType.BIGINT);
+    Term draw = typing.call("sample_draw", typing.call("sample_stream", file, seed), position);
+    return new Output(
+        StoredRows.withPlaces(scan, file, position), List.of(new Field("draw", draw)));
   }
 
   static Relation find(QualifiedName name, Environment environment) {

@@ -106,6 +106,14 @@ final class Typing {
     return Functions.isVolatile(toExpr(term));
   }
 
+  /** Likewise, leaving out the calls that only fail. */
+  static boolean draws(Term term) {
+    return (term instanceof Term.Call call
+            && !call.function().equals("raise_error")
+            && isVolatile(call.mapArguments(argument -> Terms.nullOf(argument.type()))))
+        || Terms.parts(term).stream().anyMatch(Typing::draws);
+  }
+
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
     if (signature.isVolatile()) {

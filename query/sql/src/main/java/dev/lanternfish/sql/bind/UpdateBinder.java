@@ -13,6 +13,8 @@ import java.util.List;
 
 /** UPDATE and DELETE. */
 final class UpdateBinder {
+  private final Change change;
+  private final Scope outer;
   private final StoredRows rows;
   private final Source others;
   private final Scope scope;
@@ -20,7 +22,8 @@ final class UpdateBinder {
 
   private UpdateBinder(
       Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
-    Scope outer = CommonTable.define(change.with(), root);
+    this.change = change;
+    this.outer = CommonTable.define(change.with(), root);
     Target target = Target.of(change, outer.environment());
     target.check(privilege);
     this.rows = StoredRows.scan(target, change.target().alias());
@@ -46,16 +49,23 @@ final class UpdateBinder {
   static BoundStatement delete(Change.Delete delete, Scope root) {
     UpdateBinder binder =
         new UpdateBinder(delete, delete.using(), delete.where(), root, Privilege.DELETE);
+    List<Term> oldRow = binder.rows.values();
+    if (!delete.returning().isEmpty()) {
+      return binder.rewrite(binder.withOneMatch(), Terms.TRUE, oldRow);
+    }
     Term chosen =
         binder.others == Source.NONE
             ? binder.where
             : Terms.exists(new Rel.Filter(binder.others.rel(), binder.where));
-    return binder.rewrite(new Rel.Filter(binder.rows.all(), chosen), Terms.TRUE, List.of());
+    return binder.rewrite(new Rel.Filter(binder.rows.all(), chosen), Terms.TRUE, oldRow);
   }
 
-  private BoundStatement rewrite(Rel changed, Term deleted, List<Term> newRow) {
+  private BoundStatement rewrite(Rel changed, Term deleted, List<Term> row) {
     rows.checkReadable();
-    return ChangedRows.rewrite(rows.target(), changed, place(), deleted, newRow, false);
+    Returning returning =
+        Returning.bind(
+            change, rows.target(), changed, row, outer, own -> own.with(others, own.rel()));
+    return ChangedRows.rewrite(change, rows.target(), returning, place(), deleted);
   }
 
   private List<Term> place() {

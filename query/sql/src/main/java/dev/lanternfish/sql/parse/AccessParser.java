@@ -17,7 +17,7 @@ import java.util.Set;
 /** Statements about users, roles and privileges. */
 final class AccessParser {
   private static final Set<String> PRIVILEGE_WORDS =
-      Keywords.words("all select insert update delete truncate usage create");
+      Keywords.words("all select insert update delete truncate usage create execute");
   private static final Set<String> UNSUPPORTED_ATTRIBUTES =
       Keywords.words(
           "createdb createrole noinherit replication bypassrls connection valid in role admin rename");
@@ -105,7 +105,7 @@ final class AccessParser {
   }
 
   private Statement grantOrRevoke(boolean grant) {
-    tokens.refuseAny(Set.of("references", "trigger", "connect", "execute", "grant"), "privilege");
+    tokens.refuseAny(Set.of("references", "trigger", "connect", "grant"), "privilege");
     if (!tokens.peek().isIn(PRIVILEGE_WORDS)) {
       List<String> roles = tokens.list(tokens::name);
       List<String> members = grantees(grant);
@@ -134,10 +134,11 @@ final class AccessParser {
       }
     }
     boolean grant = tokens.next().is("grant");
-    Set<Privilege> privileges = checked(privilegesOn(), new Securable.AllTablesInSchemas(schemas));
+    List<Privilege> named = privilegesOn();
     tokens.refuseAny(
         Set.of("sequences", "functions", "routines", "types", "schemas"), "a default privilege on");
     tokens.expect("tables");
+    Set<Privilege> privileges = checked(named, new Securable.AllTablesInSchemas(schemas));
     return new AccessStatement.AlterDefaultPrivileges(
         creators, schemas, grant, privileges, grantees(grant));
   }
@@ -155,6 +156,8 @@ final class AccessParser {
         switch (on) {
           case Securable.Tables _, Securable.AllTablesInSchemas _ ->
               EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE);
+          case Securable.Functions _, Securable.AllFunctionsInSchemas _ ->
+              EnumSet.of(Privilege.EXECUTE);
           case Securable.Models _ -> EnumSet.of(Privilege.USAGE);
           case Securable.Schemas _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         };
@@ -183,8 +186,14 @@ final class AccessParser {
     if (tokens.accept("all", "tables", "in", "schema")) {
       return new Securable.AllTablesInSchemas(tokens.list(tokens::name));
     }
+    if (tokens.accept("all", "functions", "in", "schema")) {
+      return new Securable.AllFunctionsInSchemas(tokens.list(tokens::name));
+    }
     // A table may itself be named "model" or "schema".
     boolean keyword = tokens.peek(1).isWordOrName() && !tokens.peek(1).isIn(Set.of("to", "from"));
+    if (keyword && tokens.accept("function")) {
+      return new Securable.Functions(tokens.list(() -> FunctionParser.signature(tokens)));
+    }
     if (keyword && tokens.accept("model")) {
       return new Securable.Models(tokens.list(tokens::name));
     }

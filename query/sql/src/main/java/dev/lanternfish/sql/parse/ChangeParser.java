@@ -38,16 +38,17 @@ final class ChangeParser {
             ? QueryExpression.of(new QueryBody.ValuesList(List.of(List.of())))
             : queries.query();
     tokens.refuse("on", "conflict");
-    return new Change.Insert(with, target, columns, source);
+    return new Change.Insert(with, target, columns, source, returning());
   }
 
   Change.Update update(With with) {
-    return new Change.Update(with, target(true), assignments(), tables("from"), where());
+    return new Change.Update(
+        with, target(true), assignments(), tables("from"), where(), returning());
   }
 
   Change.Delete delete(With with) {
     tokens.expect("from");
-    return new Change.Delete(with, target(true), tables("using"), where());
+    return new Change.Delete(with, target(true), tables("using"), where(), returning());
   }
 
   Change.Merge merge(With with) {
@@ -59,12 +60,14 @@ final class ChangeParser {
     Expression on = expressions.expression();
     List<MergeClause> matched = new ArrayList<>();
     List<MergeClause> notMatched = new ArrayList<>();
+    List<MergeClause> notMatchedBySource = new ArrayList<>();
     do {
-      tokens.refuse("when", "not", "matched", "by");
       tokens.expect("when");
       boolean isMatched = !tokens.accept("not");
       tokens.expect("matched");
-      List<MergeClause> clauses = isMatched ? matched : notMatched;
+      boolean bySource =
+          !isMatched && !tokens.accept("by", "target") && tokens.accept("by", "source");
+      List<MergeClause> clauses = isMatched ? matched : bySource ? notMatchedBySource : notMatched;
       if (!clauses.isEmpty() && clauses.getLast().condition() == OperandParser.TRUE) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR,
@@ -72,16 +75,17 @@ final class ChangeParser {
       }
       Expression condition = tokens.accept("and") ? expressions.expression() : OperandParser.TRUE;
       tokens.expect("then");
-      clauses.add(new MergeClause(condition, action(isMatched)));
+      clauses.add(new MergeClause(condition, action(isMatched || bySource)));
     } while (tokens.at("when"));
-    return new Change.Merge(with, target, source, on, matched, notMatched);
+    return new Change.Merge(
+        with, target, source, on, matched, notMatched, notMatchedBySource, returning());
   }
 
-  private MergeAction action(boolean matched) {
+  private MergeAction action(boolean hasTargetRow) {
     if (tokens.accept("do", "nothing")) {
       return new Change.DoNothing();
     }
-    if (matched) {
+    if (hasTargetRow) {
       if (tokens.accept("delete")) {
         return new Change.DeleteRow();
       }
@@ -158,5 +162,9 @@ final class ChangeParser {
   private Expression where() {
     tokens.refuse("where", "current", "of");
     return tokens.accept("where") ? expressions.expression() : OperandParser.TRUE;
+  }
+
+  private List<QueryBody.SelectItem> returning() {
+    return tokens.accept("returning") ? tokens.list(queries::selectItem) : List.of();
   }
 }

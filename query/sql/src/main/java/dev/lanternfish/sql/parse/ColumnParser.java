@@ -5,6 +5,9 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.TableElement;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Column definitions, and the actions of ALTER TABLE. */
@@ -12,6 +15,10 @@ final class ColumnParser {
   /** Nothing enforces these, so accepting them would promise what does not hold. */
   private static final Set<String> CONSTRAINTS =
       Keywords.words("constraint primary unique check references foreign");
+
+  private static final Set<String> LIKE_OPTIONS =
+      Keywords.words(
+          "comments compression constraints defaults generated identity indexes statistics storage");
 
   private final Tokens tokens;
   private final ExpressionParser expressions;
@@ -21,9 +28,27 @@ final class ColumnParser {
     this.expressions = expressions;
   }
 
-  ColumnDefinition definition() {
+  TableElement element() {
+    if (!tokens.accept("like")) {
+      return definition();
+    }
+    QualifiedName source = tokens.qualifiedName();
+    Set<String> included = new HashSet<>();
+    while (tokens.at("including") || tokens.at("excluding")) {
+      boolean including = tokens.next().is("including");
+      if (!tokens.at("all") && !tokens.peek().isIn(LIKE_OPTIONS)) {
+        throw tokens.syntaxError();
+      }
+      Set<String> named = tokens.accept("all") ? LIKE_OPTIONS : Set.of(tokens.next().text());
+      included.removeAll(named);
+      included.addAll(including ? named : Set.of());
+    }
+    return new TableElement.Like(
+        source, included.contains("defaults"), included.contains("comments"));
+  }
+
+  private ColumnDefinition definition() {
     refuseConstraint();
-    tokens.refuseAny(Set.of("like"), "CREATE TABLE ...");
     String name = tokens.name();
     SqlType type = TypeParser.type(tokens).resolve();
     boolean notNull = false;
@@ -70,8 +95,9 @@ final class ColumnParser {
       return alterColumn(tokens.name());
     }
     tokens.refuseAny(
-        Keywords.words("set reset enable disable attach detach cluster inherit replica validate"),
-        "ALTER TABLE ...");
+        Keywords.words(
+            "set reset enable disable attach detach cluster inherit replica validate immutable stable volatile strict security cost parallel"),
+        "ALTER ...");
     throw tokens.syntaxError();
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.parse;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.Statement;
@@ -28,6 +29,9 @@ final class CopyParser {
       return Optional.empty();
     }
     if (tokens.at("(")) {
+      if (tokens.peek(1).isIn(QueryParser.CHANGES)) {
+        throw SqlException.unsupported("COPY of the rows that a change returns");
+      }
       return Optional.of(copyTo(tokens.parenthesized(query)));
     }
     QualifiedName table = tokens.qualifiedName();

@@ -112,8 +112,10 @@ final class FromParser {
       throw SqlException.unsupported("a sampling method other than BERNOULLI and SYSTEM");
     }
     Expression percent = tokens.parenthesized(expressions::expression);
-    tokens.refuseAny(Set.of("repeatable"), "TABLESAMPLE ...");
-    return new FromItem.Sample(table, percent);
+    return new FromItem.Sample(
+        table,
+        percent,
+        tokens.accept("repeatable") ? tokens.parenthesized(expressions::expression) : null);
   }
 
   private FromItem records(Expression.Call call) {

@@ -222,7 +222,7 @@ final class QueryParser {
     return new Into(tokens.qualifiedName(), temporary);
   }
 
-  private SelectItem selectItem() {
+  SelectItem selectItem() {
     if (tokens.accept("*")) {
       return new SelectItem(new Expression.Star(List.of()), null);
     }

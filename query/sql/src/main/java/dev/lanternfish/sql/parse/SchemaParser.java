@@ -2,12 +2,12 @@ package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.StatementLimits;
-import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TableElement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -93,8 +93,8 @@ final class SchemaParser {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.qualifiedName();
     if (tokens.at("(") && !tokens.peek(2).is(",") && !tokens.peek(2).is(")")) {
-      List<ColumnDefinition> definitions =
-          tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::definition);
+      List<TableElement> definitions =
+          tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::element);
       StatementLimits.check(definitions.size(), StatementLimits.MAX_COLUMNS, "columns");
       return new SchemaStatement.CreateTable(
           name, temporary, ifNotExists, definitions, tableOptions());
@@ -129,21 +129,27 @@ final class SchemaParser {
 
   private Optional<Statement> dropOrAlter() {
     RelationKind kind =
-        tokens.peek(1).is("materialized")
-            ? RelationKind.MATERIALIZED_VIEW
-            : tokens.peek(1).is("view") ? RelationKind.VIEW : RelationKind.TABLE;
+        switch (tokens.peek(1).text()) {
+          case "materialized" -> RelationKind.MATERIALIZED_VIEW;
+          case "view" -> RelationKind.VIEW;
+          case "function" -> RelationKind.FUNCTION;
+          default -> RelationKind.TABLE;
+        };
+    Supplier<QualifiedName> name =
+        kind == RelationKind.FUNCTION
+            ? () -> FunctionParser.signature(tokens)
+            : tokens::qualifiedName;
     if (tokens.accept(words("drop", kind))) {
       boolean ifExists = tokens.accept("if", "exists");
       return Optional.of(
-          new SchemaStatement.DropRelations(
-              kind, tokens.list(tokens::qualifiedName), ifExists, cascade()));
+          new SchemaStatement.DropRelations(kind, tokens.list(name), ifExists, cascade()));
     }
     if (tokens.accept(words("alter", kind))) {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return Optional.of(
           new SchemaStatement.AlterRelation(
-              kind, tokens.qualifiedName(), ifExists, tokens.list(columns::alteration)));
+              kind, name.get(), ifExists, tokens.list(columns::alteration)));
     }
     return Optional.empty();
   }
@@ -171,6 +177,8 @@ final class SchemaParser {
       relation = new QualifiedName(parts.size() > 2 ? parts.get(2) : null, parts.get(1));
     } else if (tokens.acceptAny("table", "view") || tokens.accept("materialized", "view")) {
       relation = tokens.qualifiedName();
+    } else if (tokens.accept("function")) {
+      relation = FunctionParser.signature(tokens);
     } else {
       throw SqlException.unsupported("COMMENT ON " + tokens.label().toUpperCase(Locale.ROOT));
     }

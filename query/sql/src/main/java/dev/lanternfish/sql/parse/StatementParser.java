@@ -32,7 +32,7 @@ public final class StatementParser {
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.words(
           """
-          aggregate cast collation database default domain extension foreign function index
+          aggregate cast collation database default domain extension foreign index
           operator owned policy procedure publication recursive rule sequence server
           statistics subscription system tablespace trigger type unique
           """);
@@ -119,6 +119,7 @@ public final class StatementParser {
         .or(() -> new SessionParser(tokens, this::query).statement())
         .or(() -> new CopyParser(tokens, this::query).statement())
         .or(() -> new MaterializedViewParser(tokens, this::query).statement())
+        .or(() -> new FunctionParser(tokens, queries.expressions(), this::query).statement())
         .or(this::job)
         .or(this::explain)
         .or(schemas::statement)
@@ -156,7 +157,7 @@ public final class StatementParser {
           case "delete" -> changes.delete(with);
           default -> changes.merge(with);
         };
-    tokens.refuse("returning");
+
     String sql = tokens.textFrom(first);
     return switch (change) {
       case Change.Insert insert -> new DataStatement.Insert(sql, insert);
@@ -205,10 +206,10 @@ public final class StatementParser {
       String schedule = tokens.accept("schedule") ? tokens.string() : null;
       tokens.expect("as");
       DataStatement statement = dataOrCreateTableAs("SUBMIT JOB");
-      if (statement instanceof DataStatement.Query) {
+      if (statement.returnsRows()) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR,
-            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE or REFRESH");
+            "a job must write its result: use INSERT, CREATE TABLE AS, UPDATE, DELETE, MERGE or REFRESH, without RETURNING");
       }
       return Optional.of(new JobStatement.SubmitJob(name, schedule, statement));
     }

@@ -18,7 +18,8 @@ public sealed interface AccessStatement extends Statement {
     DELETE,
     TRUNCATE,
     USAGE,
-    CREATE
+    CREATE,
+    EXECUTE
   }
 
   /** What privileges are granted on. */
@@ -26,6 +27,10 @@ public sealed interface AccessStatement extends Statement {
     record Tables(List<QualifiedName> names) implements Securable {}
 
     record AllTablesInSchemas(List<String> schemas) implements Securable {}
+
+    record Functions(List<QualifiedName> signatures) implements Securable {}
+
+    record AllFunctionsInSchemas(List<String> schemas) implements Securable {}
 
     record Models(List<String> names) implements Securable {}
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultSql the text of the DEFAULT expression
  */
 public record ColumnDefinition(
-    String name, SqlType type, boolean notNull, @Nullable String defaultSql) {
+    String name, SqlType type, boolean notNull, @Nullable String defaultSql)
+    implements TableElement {
   public static ColumnDefinition of(Column column) {
     return new ColumnDefinition(column.name(), column.type(), false, null);
   }

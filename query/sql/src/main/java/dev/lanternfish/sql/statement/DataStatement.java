@@ -10,16 +10,26 @@ public sealed interface DataStatement extends Statement {
   /** The statement's own text, which parses back to the same statement. */
   String sql();
 
+  default boolean returnsRows() {
+    return this instanceof Query
+        || (this instanceof Changing change && !change.tree().returning().isEmpty());
+  }
+
+  /** INSERT, UPDATE, DELETE or MERGE. */
+  sealed interface Changing extends DataStatement {
+    Change tree();
+  }
+
   /** SELECT, VALUES, TABLE or WITH. */
   record Query(String sql, QueryExpression tree) implements DataStatement {}
 
-  record Insert(String sql, Change.Insert tree) implements DataStatement {}
+  record Insert(String sql, Change.Insert tree) implements Changing {}
 
-  record Update(String sql, Change.Update tree) implements DataStatement {}
+  record Update(String sql, Change.Update tree) implements Changing {}
 
-  record Delete(String sql, Change.Delete tree) implements DataStatement {}
+  record Delete(String sql, Change.Delete tree) implements Changing {}
 
-  record Merge(String sql, Change.Merge tree) implements DataStatement {}
+  record Merge(String sql, Change.Merge tree) implements Changing {}
 
   /** Binds to its query, with the column names applied, and with no rows if it says NO DATA. */
   record CreateTableAs(

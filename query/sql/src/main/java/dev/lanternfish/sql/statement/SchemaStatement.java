@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Statements that define tables, views and schemas. */
+/** Statements that define tables, views, functions and schemas. */
 public sealed interface SchemaStatement extends Statement {
   enum RelationKind {
     TABLE,
     VIEW,
-    MATERIALIZED_VIEW;
+    MATERIALIZED_VIEW,
+    /** Named as {@link FunctionName} says. */
+    FUNCTION;
 
     @Override
     public String toString() {
@@ -21,7 +23,7 @@ public sealed interface SchemaStatement extends Statement {
       QualifiedName name,
       boolean temporary,
       boolean ifNotExists,
-      List<ColumnDefinition> columns,
+      List<TableElement> columns,
       Map<String, String> options)
       implements SchemaStatement {}
 
@@ -33,6 +35,13 @@ public sealed interface SchemaStatement extends Statement {
       List<String> columnNames,
       DataStatement.Query query)
       implements SchemaStatement {}
+
+  record CreateFunction(QualifiedName name, boolean orReplace, FunctionDefinition definition)
+      implements SchemaStatement {
+    public QualifiedName signature() {
+      return FunctionName.of(name, definition.parameterTypes());
+    }
+  }
 
   record DropRelations(
       RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
@@ -51,7 +60,7 @@ public sealed interface SchemaStatement extends Statement {
    */
   record Compact(QualifiedName name, @Nullable String retain) implements SchemaStatement {}
 
-  /** {@code COMMENT ON TABLE | VIEW | COLUMN}. A null text removes the comment. */
+  /** {@code COMMENT ON TABLE | VIEW | FUNCTION | COLUMN}. A null text removes the comment. */
   record Comment(QualifiedName relation, @Nullable String column, @Nullable String text)
       implements SchemaStatement {}
 

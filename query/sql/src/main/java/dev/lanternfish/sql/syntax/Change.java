@@ -8,8 +8,16 @@ public sealed interface Change {
 
   FromItem.TableName target();
 
+  /** Empty without RETURNING. */
+  List<QueryBody.SelectItem> returning();
+
   /** DEFAULT VALUES is one row with no values. No columns means all, in order. */
-  record Insert(With with, FromItem.TableName target, List<String> columns, QueryExpression source)
+  record Insert(
+      With with,
+      FromItem.TableName target,
+      List<String> columns,
+      QueryExpression source,
+      List<QueryBody.SelectItem> returning)
       implements Change {}
 
   record Update(
@@ -17,10 +25,16 @@ public sealed interface Change {
       FromItem.TableName target,
       List<SetClause> assignments,
       List<FromItem> from,
-      Expression where)
+      Expression where,
+      List<QueryBody.SelectItem> returning)
       implements Change {}
 
-  record Delete(With with, FromItem.TableName target, List<FromItem> using, Expression where)
+  record Delete(
+      With with,
+      FromItem.TableName target,
+      List<FromItem> using,
+      Expression where,
+      List<QueryBody.SelectItem> returning)
       implements Change {}
 
   /** Of each list, the first clause whose condition holds applies. */
@@ -30,7 +44,9 @@ public sealed interface Change {
       FromItem source,
       Expression on,
       List<MergeClause> matched,
-      List<MergeClause> notMatched)
+      List<MergeClause> notMatched,
+      List<MergeClause> notMatchedBySource,
+      List<QueryBody.SelectItem> returning)
       implements Change {}
 
   record SetClause(String column, Expression value) {}

@@ -31,7 +31,8 @@ public sealed interface FromItem {
   record RecordTable(Expression.Call call, String name, List<Column> columns) implements FromItem {}
 
   /** A table under TABLESAMPLE. */
-  record Sample(TableName table, Expression percent) implements FromItem {}
+  record Sample(TableName table, Expression percent, @Nullable Expression seed)
+      implements FromItem {}
 
   /** A CROSS JOIN is an inner join on TRUE. */
   record Joined(JoinKind kind, FromItem left, FromItem right, Criteria criteria)

@@ -22,15 +22,13 @@ public sealed interface QueryBody
       implements QueryBody {
     /** {@code TABLE name}. */
     public static Select all(QualifiedName table) {
-      return new Select(
-          false,
-          List.of(),
+      return of(
           List.of(new SelectItem(new Expression.Star(List.of()), null)),
-          List.of(new FromItem.TableName(table, null)),
-          null,
-          GroupBy.NONE,
-          null,
-          Map.of());
+          List.of(new FromItem.TableName(table, null)));
+    }
+
+    public static Select of(List<SelectItem> items, List<FromItem> from) {
+      return new Select(false, List.of(), items, from, null, GroupBy.NONE, null, Map.of());
     }
   }
 

@@ -15,6 +15,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
+import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import java.util.List;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says what each kind of statement needs. No switch here has a default, so a new kind does not
  * compile until it is listed. Three things add to this list as they are looked up: a name needs
- * USAGE on its schema, a new relation needs CREATE on it, and the binder asks for each table, model
- * and file that a query uses. All go through {@link Scope#require}.
+ * USAGE on its schema, a new relation needs CREATE on it, and the binder asks for each table,
+ * function, model and file that a query uses. All go through {@link Scope#require}.
  */
 public final class Authorizer {
   private final Scope scope;
@@ -59,8 +60,17 @@ public final class Authorizer {
 
   private Stream<Need> schemaNeeds(SchemaStatement statement) {
     return switch (statement) {
-      case SchemaStatement.CreateTable _ -> Stream.of();
-      case SchemaStatement.CreateView create -> create.orReplace() ? replaced(create) : Stream.of();
+      case SchemaStatement.CreateTable create ->
+          create.columns().stream()
+              .flatMap(
+                  element ->
+                      element instanceof TableElement.Like like
+                          ? on(like.source(), Privilege.SELECT)
+                          : Stream.of());
+      case SchemaStatement.CreateView create ->
+          create.orReplace() ? replaced(create.name(), create.temporary()) : Stream.of();
+      case SchemaStatement.CreateFunction create ->
+          create.orReplace() ? replaced(create.signature(), false) : Stream.of();
       case SchemaStatement.DropRelations drop -> drop.names().stream().flatMap(this::ownerOf);
       case SchemaStatement.AlterRelation alter ->
           Stream.concat(
@@ -83,9 +93,9 @@ public final class Authorizer {
     return create.ifNotExists() && scope.catalog().contains(Keyspace.SCHEMAS, create.name());
   }
 
-  /** Another's view of that name is at stake only if it lies where the new one goes. */
-  private Stream<Need> replaced(SchemaStatement.CreateView create) {
-    QualifiedName name = scope.names().forCreation(create.name(), create.temporary());
+  /** Another's view or function of that name is at stake only if it lies where the new one goes. */
+  private Stream<Need> replaced(QualifiedName written, boolean temporary) {
+    QualifiedName name = scope.names().forCreation(written, temporary);
     boolean shared =
         scope.names().find(name).filter(view -> !view.access().grants().isEmpty()).isPresent();
     return shared ? sharing(ownerOf(name)) : ownerOf(name);
@@ -129,9 +139,12 @@ public final class Authorizer {
     return switch (objects) {
       case Securable.Tables tables -> tables.names().stream().flatMap(this::ownerOf);
       case Securable.AllTablesInSchemas all ->
-          all.schemas().stream()
-              .flatMap(schema -> scope.catalog().list(Keyspace.RELATIONS, schema).stream())
+          scope.names().tablesIn(all.schemas()).stream()
               .map(relation -> new Need.OnRelation(relation, null));
+      case Securable.Functions functions -> functions.signatures().stream().flatMap(this::ownerOf);
+      case Securable.AllFunctionsInSchemas all ->
+          scope.names().functionsIn(all.schemas()).stream()
+              .map(function -> new Need.OnRelation(function, null));
       case Securable.Models models ->
           models.names().stream().map(name -> new Need.OnModel(name, null));
       case Securable.Schemas schemas ->

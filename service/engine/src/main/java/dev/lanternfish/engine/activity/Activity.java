@@ -103,6 +103,10 @@ public final class Activity {
     return user;
   }
 
+  public @Nullable String job() {
+    return job;
+  }
+
   public boolean isJob() {
     return job != null;
   }
@@ -292,6 +296,10 @@ public final class Activity {
   /** Adds a line to the analyzed plan. */
   public void remark(String remark) {
     remarks.add(remark);
+  }
+
+  public List<String> remarks() {
+    return List.copyOf(remarks);
   }
 
   QueryInfo info(String coordinator, boolean withPlan) {

@@ -19,6 +19,8 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
   public static final Set<Privilege> ON_SCHEMAS =
       Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
 
+  public static final Set<Privilege> ON_FUNCTIONS = Sets.immutableEnumSet(Privilege.EXECUTE);
+
   public static Access ownedBy(String owner) {
     return new Access(owner, Map.of());
   }

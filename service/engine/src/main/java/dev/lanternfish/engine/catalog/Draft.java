@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.catalog;
 
+import dev.lanternfish.sql.statement.FunctionName;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
@@ -42,6 +44,19 @@ public final class Draft {
   /** The entries whose names are a {@link Keyspace#path} in this group. */
   public <T> List<T> list(Keyspace<T> space, String group) {
     return List.copyOf(current().list(space.key(Keyspace.path(group, "")), space.type()).values());
+  }
+
+  /** The functions of a schema that are called by this name. */
+  public List<RelationEntry> overloads(QualifiedName name) {
+    return current()
+        .list(Keyspace.RELATIONS.key(RelationEntry.key(name) + "("), RelationEntry.class)
+        .values()
+        .stream()
+        .filter(
+            entry ->
+                entry.routine().isPresent()
+                    && FunctionName.plain(entry.qualifiedName()).equals(name))
+        .toList();
   }
 
   public <T> void create(Keyspace<T> space, String name, T entry) {

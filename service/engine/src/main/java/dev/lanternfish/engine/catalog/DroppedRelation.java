@@ -13,6 +13,7 @@ public record DroppedRelation(int oid, Access access, Instant dropped) {
 
   public static void drop(Draft catalog, RelationEntry relation) {
     catalog.remove(Keyspace.RELATIONS, relation.key());
+    Provenance.forget(catalog, relation);
     if (!relation.temporary()) {
       new DroppedRelation(relation.oid(), relation.access(), Instant.now()).put(catalog);
     }

@@ -7,6 +7,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.TableName;
 import java.util.List;
@@ -17,7 +21,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table or a view.
+ * A table, a view, or a function, whose name is its signature.
  *
  * @param oid stays the same through a rename, and differs in a new relation of the same name
  * @param comments by column name, with the relation's own under the empty name
@@ -28,7 +32,8 @@ public record RelationEntry(
   @JsonSubTypes({
     @JsonSubTypes.Type(value = Stored.class, name = "stored"),
     @JsonSubTypes.Type(value = External.class, name = "external"),
-    @JsonSubTypes.Type(value = View.class, name = "view")
+    @JsonSubTypes.Type(value = View.class, name = "view"),
+    @JsonSubTypes.Type(value = Routine.class, name = "function")
   })
   public sealed interface Body {}
 
@@ -82,6 +87,25 @@ public record RelationEntry(
     }
   }
 
+  /**
+   * A function.
+   *
+   * @param query its body, with what the names in it meant
+   */
+  public record Routine(
+      View query, List<ColumnDefinition> parameters, SqlType result, boolean strict)
+      implements Body {
+    public FunctionDefinition definition() {
+      return new FunctionDefinition(parameters, result, strict, query.sql());
+    }
+  }
+
+  public static SqlException missing(QualifiedName name) {
+    return FunctionName.isSignature(name.name())
+        ? new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist")
+        : Keyspace.RELATIONS.missing(name.toString());
+  }
+
   public static String key(QualifiedName name) {
     return Keyspace.path(requireNonNull(name.schema()), name.name());
   }
@@ -95,25 +119,39 @@ public record RelationEntry(
   }
 
   public String kind() {
-    if (materialized().isPresent()) {
-      return "materialized view";
-    }
-    return body instanceof View ? "view" : "table";
+    return switch (body) {
+      case Stored stored -> stored.view() == null ? "table" : "materialized view";
+      case External _ -> "table";
+      case View _ -> "view";
+      case Routine _ -> "function";
+    };
+  }
+
+  public Optional<Routine> routine() {
+    return Optional.ofNullable(body instanceof Routine routine ? routine : null);
   }
 
   public Optional<Materialized> materialized() {
     return Optional.ofNullable(body instanceof Stored stored ? stored.view() : null);
   }
 
-  /** That of a view of either kind. */
+  /** That of a function, or a view of either kind. */
   public Optional<View> query() {
-    return body instanceof View view ? Optional.of(view) : materialized().map(Materialized::query);
+    return body instanceof View view
+        ? Optional.of(view)
+        : materialized().map(Materialized::query).or(() -> routine().map(Routine::query));
   }
 
   public RelationEntry withQuery(View query) {
     return withBody(
         materialized()
             .<Body>map(view -> new Stored(new Materialized(query, view.answers(), view.pieces())))
+            .or(
+                () ->
+                    routine()
+                        .map(
+                            old ->
+                                new Routine(query, old.parameters(), old.result(), old.strict())))
             .orElse(query));
   }
 
@@ -146,7 +184,7 @@ public record RelationEntry(
     return switch (body) {
       case Stored _ -> new TableName(schema, name);
       case External _ -> throw SqlException.unsupported("changing the external table " + name);
-      case View _ ->
+      case View _, Routine _ ->
           throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     };
   }

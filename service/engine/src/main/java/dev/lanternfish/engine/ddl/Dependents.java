@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
-/** Finds the views that a change to a relation would break, and keeps the others in step. */
+/**
+ * Finds the views and functions that a change to a relation would break, and keeps the others in
+ * step.
+ */
 final class Dependents {
   private Dependents() {}
 
@@ -27,6 +30,10 @@ final class Dependents {
       found.addAll(readers);
     }
     return found.subList(1, found.size());
+  }
+
+  static boolean isCircular(Draft catalog, RelationEntry relation) {
+    return of(catalog, relation).stream().anyMatch(dependent -> dependent.oid() == relation.oid());
   }
 
   /** The views whose own queries use the column at a position. */
@@ -55,7 +62,8 @@ final class Dependents {
     if (!views.isEmpty()) {
       throw new SqlException(
           state,
-          "cannot %s because view %s depends on it".formatted(action, views.getFirst().name()));
+          "cannot %s because %s %s depends on it"
+              .formatted(action, views.getFirst().kind(), views.getFirst().name()));
     }
   }
 

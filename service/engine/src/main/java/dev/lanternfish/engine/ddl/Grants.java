@@ -68,11 +68,19 @@ final class Grants {
         case Securable.Tables tables ->
             tables.names().forEach(name -> changeRelation(scope.names().require(name), update));
         case Securable.AllTablesInSchemas all ->
-            all.schemas().stream()
-                .map(schema -> scope.catalog().require(Keyspace.SCHEMAS, schema))
-                .flatMap(schema -> scope.catalog().list(Keyspace.RELATIONS, schema.name()).stream())
-                .toList()
+            scope
+                .names()
+                .tablesIn(all.schemas())
                 .forEach(relation -> changeRelation(relation, update));
+        case Securable.Functions functions ->
+            functions
+                .signatures()
+                .forEach(name -> changeRelation(scope.names().require(name), update));
+        case Securable.AllFunctionsInSchemas all ->
+            scope
+                .names()
+                .functionsIn(all.schemas())
+                .forEach(function -> changeRelation(function, update));
         case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
         case Securable.Schemas schemas ->
             schemas.names().forEach(name -> changeSchema(name, update));

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.ddl;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -11,6 +12,7 @@ import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Queries;
@@ -22,9 +24,11 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
+import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates tables, and drops, truncates and comments on relations. */
 public final class RelationCommands {
@@ -61,10 +66,15 @@ public final class RelationCommands {
     }
     String location = create.options().get(EXTERNAL_LOCATION);
     if (location == null) {
+      Map<String, String> comments = new HashMap<>();
       createStored(
           name,
-          create.columns().stream().map(new Queries(scope).binder()::settleDefault).toList(),
+          create.columns().stream().flatMap(element -> columnsOf(element, comments)).toList(),
           create.options());
+      RelationEntry created = scope.names().require(name);
+      comments.forEach(
+          (column, text) ->
+              scope.changeRelation(created, entry -> entry.withComment(column, text)));
     } else if (create.columns().isEmpty() && create.options().size() == 1) {
       ScanSource source = new StatementCatalog(scope).files("iceberg", location, Map.of());
       register(name, new RelationEntry.External(location, source.columns()));
@@ -73,6 +83,31 @@ public final class RelationCommands {
           SqlState.INVALID_TABLE_DEFINITION,
           "a table with an external_location takes no columns and no other options");
     }
+  }
+
+  /** Adds the comments on them that are to be copied. */
+  private Stream<ColumnDefinition> columnsOf(TableElement element, Map<String, String> comments) {
+    return switch (element) {
+      case ColumnDefinition column -> Stream.of(new Queries(scope).binder().settleDefault(column));
+      case TableElement.Like like -> {
+        RelationEntry source = scope.names().require(like.source());
+        if (like.withComments()) {
+          comments.putAll(Maps.filterKeys(source.comments(), column -> !column.isEmpty()));
+        }
+        List<ColumnDefinition> columns =
+            source.body() instanceof RelationEntry.Stored
+                ? StatementCatalog.stored(scope.transaction().table(source)).columns()
+                : StatementCatalog.columns(scope, source);
+        yield columns.stream()
+            .map(
+                c ->
+                    new ColumnDefinition(
+                        c.name(),
+                        c.type(),
+                        c.notNull(),
+                        like.withDefaults() ? c.defaultSql() : null));
+      }
+    };
   }
 
   public Table createStored(
@@ -111,10 +146,7 @@ public final class RelationCommands {
             oid,
             requireNonNull(name.schema()),
             name.name(),
-            name.schema().equals(scope.names().temporarySchema())
-                ? Access.ownedBy(scope.user())
-                : DefaultPrivileges.forNewRelation(
-                    scope.caller().definitions(), scope.user(), name.schema()),
+            firstAccess(name.schema(), body),
             body,
             Map.of());
     scope.change(catalog -> add(catalog, entry));
@@ -125,12 +157,30 @@ public final class RelationCommands {
     return entry;
   }
 
+  /** As in PostgreSQL anyone may call a new function, which lends them no privilege. */
+  private Access firstAccess(String schema, RelationEntry.Body body) {
+    Access own = Access.ownedBy(scope.user());
+    Draft definitions = scope.caller().definitions();
+    if (schema.equals(scope.names().temporarySchema())) {
+      return own;
+    }
+    if (body instanceof RelationEntry.Routine) {
+      return new Need.Sharing().isMet(definitions, scope.principal())
+          ? own.grant(Access.PUBLIC, Access.ON_FUNCTIONS)
+          : own;
+    }
+    return DefaultPrivileges.forNewRelation(definitions, scope.user(), schema);
+  }
+
   static void add(Draft catalog, RelationEntry entry) {
     if (!entry.temporary()) {
       catalog.require(Keyspace.SCHEMAS, entry.schema());
     }
     if (catalog.contains(Keyspace.RELATIONS, entry.key())) {
-      throw Keyspace.RELATIONS.duplicate(entry.name());
+      throw entry.routine().isPresent()
+          ? new SqlException(
+              SqlState.DUPLICATE_FUNCTION, "function " + entry.name() + " already exists")
+          : Keyspace.RELATIONS.duplicate(entry.name());
     }
     catalog.put(Keyspace.RELATIONS, entry.key(), entry);
   }
@@ -159,7 +209,11 @@ public final class RelationCommands {
   }
 
   void announceCascade(List<RelationEntry> views) {
-    views.forEach(view -> scope.caller().notice(Notice.of("drop cascades to view " + view.name())));
+    views.forEach(
+        view ->
+            scope
+                .caller()
+                .notice(Notice.of("drop cascades to " + view.kind() + " " + view.name())));
   }
 
   /**
@@ -217,8 +271,7 @@ public final class RelationCommands {
   /** A relation, or nothing if IF EXISTS applies. */
   Optional<RelationEntry> find(QualifiedName name, boolean ifExists) {
     if (scope.skips(
-        ifExists && scope.names().find(name).isEmpty(),
-        () -> Keyspace.RELATIONS.missing(name.toString()))) {
+        ifExists && scope.names().find(name).isEmpty(), () -> RelationEntry.missing(name))) {
       return Optional.empty();
     }
     return Optional.of(scope.names().require(name));

@@ -35,6 +35,8 @@ public final class SchemaCommands {
           done("CREATE TABLE", () -> relations.createTable(create));
       case SchemaStatement.CreateView create ->
           done("CREATE VIEW", () -> new ViewCommands(scope).create(create));
+      case SchemaStatement.CreateFunction create ->
+          done("CREATE FUNCTION", () -> new FunctionCommands(scope).create(create));
       case SchemaStatement.DropRelations drop ->
           done("DROP " + drop.kind(), () -> relations.drop(drop));
       case SchemaStatement.AlterRelation alter -> done("ALTER " + alter.kind(), () -> alter(alter));
@@ -88,7 +90,7 @@ public final class SchemaCommands {
         .ifPresent(
             relation -> {
               // As in PostgreSQL, ALTER TABLE may name a view too.
-              if (alter.kind() != RelationKind.TABLE) {
+              if (alter.kind() != RelationKind.TABLE || relation.routine().isPresent()) {
                 RelationCommands.requireKind(relation, alter.kind());
               }
               new TableAlterations(scope, relation).applyAll(alter.alterations());

@@ -13,6 +13,8 @@ import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.sql.statement.Alteration;
 import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.FunctionName;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableColumn;
 import java.util.Comparator;
@@ -66,7 +68,17 @@ public final class TableAlterations {
 
   private void apply(Alteration alteration) {
     switch (alteration) {
-      case Alteration.Rename rename -> rename(rename.newName());
+      case Alteration.Rename rename ->
+          rename(
+              relation
+                  .routine()
+                  .map(
+                      function ->
+                          FunctionName.of(
+                                  new QualifiedName(null, rename.newName()),
+                                  function.definition().parameterTypes())
+                              .name())
+                  .orElse(rename.newName()));
       case Alteration.SetOwner set -> setOwner(set.owner());
       case Alteration.AddColumn add -> addColumn(add);
       case Alteration.DropColumn drop -> dropColumn(drop);

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Creates and replaces views. */
 public final class ViewCommands {
@@ -36,15 +35,17 @@ public final class ViewCommands {
             new Queries(scope).binder().settleView(query.sql()),
             columnNames,
             renamed(bound.columns(), columnNames),
-            catalog.dependencies().stream()
-                .map(on -> on.usingOnly(bound.columnsUsed().getOrDefault(on.target(), Set.of())))
-                .toList());
+            catalog.dependencies(bound.columnsUsed()));
+    relyOn(view);
+    return view;
+  }
+
+  void relyOn(RelationEntry.View view) {
     List<RelationEntry> used = view.reads(scope.catalog());
     scope.change(latest -> used.forEach(latest::latest));
     used.stream()
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
         .forEach(table -> scope.transaction().changeTables().relyOnColumns(table.tableName()));
-    return view;
   }
 
   void create(SchemaStatement.CreateView create) {
@@ -72,13 +73,12 @@ public final class ViewCommands {
     scope.changeRelation(old, entry -> entry.withBody(view));
     scope.change(
         catalog -> {
-          List<RelationEntry> dependents = Dependents.of(catalog, old);
-          if (dependents.stream().anyMatch(dependent -> dependent.oid() == old.oid())) {
+          if (Dependents.isCircular(catalog, old)) {
             throw new SqlException(
                 SqlState.INVALID_OBJECT_DEFINITION,
                 "view \"" + old.name() + "\" would read itself");
           }
-          if (!dependents.isEmpty() && view.columns().size() > kept.size()) {
+          if (!Dependents.of(catalog, old).isEmpty() && view.columns().size() > kept.size()) {
             throw SqlException.unsupported("adding columns to a view that other views read");
           }
         });

@@ -32,12 +32,7 @@ public final class ColumnRules {
 
   ColumnRules(Scope scope, BoundStatement statement) {
     this.scope = scope;
-    query =
-        switch (statement) {
-          case BoundStatement.Rows rows -> rows.query();
-          case BoundStatement.Append append -> append.query();
-          case BoundStatement.Rewrite rewrite -> rewrite.changes();
-        };
+    query = statement.query();
     written =
         statement instanceof BoundStatement.Rewrite rewrite ? rewrite.newRow() : query.outputs();
     catalog = scope.caller().definitions();

@@ -32,13 +32,12 @@ public final class Explains {
 
   private static List<String> analyze(Scope scope, DataStatement statement) {
     long start = System.nanoTime();
-    long rows;
-    if (statement instanceof DataStatement.Query query) {
-      rows = new Queries(scope).select(query, Long.MAX_VALUE).stream().discard();
-    } else {
-      new Writes(scope).run(statement);
-      rows = scope.activity().rows();
-    }
+    Result result =
+        statement instanceof DataStatement.Query query
+            ? new Queries(scope).select(query, Long.MAX_VALUE)
+            : new Writes(scope).run(statement);
+    long rows =
+        result instanceof Result.Rows made ? made.stream().discard() : scope.activity().rows();
     List<String> lines = new ArrayList<>(scope.activity().analyzedPlan());
     lines.add("Rows: " + rows);
     lines.add(

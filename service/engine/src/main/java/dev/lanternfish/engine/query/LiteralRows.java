@@ -23,8 +23,8 @@ final class LiteralRows {
 
   /** An INSERT that reads no table and calls no model. */
   static boolean isInsertOf(BoundStatement statement) {
-    return statement instanceof BoundStatement.Append append
-        && isMadeOf(append.query(), Integer.MAX_VALUE, LiteralRows::isLocal);
+    return !(statement instanceof BoundStatement.Rows)
+        && isMadeOf(statement.query(), Integer.MAX_VALUE, LiteralRows::isLocal);
   }
 
   /** A query of one row, in which every value is already known. */

@@ -12,6 +12,7 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.List;
 import java.util.Optional;
@@ -55,10 +56,11 @@ public final class Names {
 
   /** The full name of the table, view or built-in table that a name stands for. */
   public Optional<QualifiedName> resolve(QualifiedName name) {
+    if (FunctionName.isUnique(name)) {
+      return onlyFunction(FunctionName.plain(name));
+    }
     Draft catalog = scope.catalog();
-    List<String> schemas =
-        name.schema() == null ? visibleSchemas() : List.of(usable(name.schema()));
-    return schemas.stream()
+    return schemasOf(name).stream()
         .map(schema -> new QualifiedName(schema, name.name()))
         .filter(
             full ->
@@ -68,7 +70,29 @@ public final class Names {
         .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()));
   }
 
-  /** A table or view that a user made. */
+  private List<String> schemasOf(QualifiedName name) {
+    return name.schema() == null ? visibleSchemas() : List.of(usable(name.schema()));
+  }
+
+  /** The functions that a call of this name may mean, in the order of the search path. */
+  List<RelationEntry> functions(QualifiedName name) {
+    return schemasOf(name).stream()
+        .flatMap(
+            schema -> scope.catalog().overloads(new QualifiedName(schema, name.name())).stream())
+        .toList();
+  }
+
+  private Optional<QualifiedName> onlyFunction(QualifiedName name) {
+    List<RelationEntry> all = functions(name);
+    if (all.stream().map(RelationEntry::name).distinct().count() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "function name \"" + name + "\" is not unique: give its parameters' types");
+    }
+    return all.stream().findFirst().flatMap(function -> resolve(function.qualifiedName()));
+  }
+
+  /** A table, view or function that a user made. */
   public Optional<RelationEntry> find(QualifiedName name) {
     return resolve(name)
         .map(
@@ -80,7 +104,26 @@ public final class Names {
   }
 
   public RelationEntry require(QualifiedName name) {
-    return find(name).orElseThrow(() -> Keyspace.RELATIONS.missing(name.toString()));
+    return find(name).orElseThrow(() -> RelationEntry.missing(name));
+  }
+
+  /** Views too. */
+  public List<RelationEntry> tablesIn(List<String> schemas) {
+    return contents(schemas).filter(entry -> entry.routine().isEmpty()).toList();
+  }
+
+  public List<RelationEntry> functionsIn(List<String> schemas) {
+    return contents(schemas).filter(entry -> entry.routine().isPresent()).toList();
+  }
+
+  private Stream<RelationEntry> contents(List<String> schemas) {
+    Draft catalog = scope.catalog();
+    return schemas.stream()
+        .flatMap(
+            schema ->
+                catalog
+                    .list(Keyspace.RELATIONS, catalog.require(Keyspace.SCHEMAS, schema).name())
+                    .stream());
   }
 
   /** The full name of a relation that is to be made, if the user may make it there. */

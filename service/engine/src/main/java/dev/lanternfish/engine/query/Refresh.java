@@ -108,7 +108,9 @@ final class Refresh implements CarryOver {
           return latest.withBody(refreshed).withQuery(latest.query().orElseThrow());
         });
     new ColumnRules(scope, bound).passOnTo(entry.qualifiedName());
-    return all.stream().mapToLong(WrittenFile::rows).sum();
+    long rows = all.stream().mapToLong(WrittenFile::rows).sum();
+    Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
+    return rows;
   }
 
   PlannedQuery plan() {

@@ -2,8 +2,6 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Values;
-import io.trino.spi.Page;
-import java.util.Iterator;
 import java.util.List;
 
 /** What a statement gives its client. */
@@ -14,9 +12,10 @@ public sealed interface Result {
   /** Rows that are made as they are read. The tag is a format for their count. */
   record Rows(List<Column> columns, RowStream stream, String tag) implements Result {
     public static Rows of(List<Column> columns, List<? extends List<?>> rows, String tag) {
-      Iterator<Page> pages =
-          List.of(Values.page(columns.stream().map(Column::type).toList(), rows)).iterator();
-      return new Rows(columns, () -> pages.hasNext() ? pages.next() : null, tag);
+      return new Rows(
+          columns,
+          RowStream.of(Values.page(columns.stream().map(Column::type).toList(), rows)),
+          tag);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import io.trino.spi.Page;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public interface RowStream {
   /** Blocks for the next page, and returns null after the last. */
   @Nullable Page next();
+
+  static RowStream of(Page page) {
+    Iterator<Page> pages = List.of(page).iterator();
+    return () -> pages.hasNext() ? pages.next() : null;
+  }
 
   /** Says how many rows have been asked for so far, which paces the model calls. */
   default void want(long totalRows) {}

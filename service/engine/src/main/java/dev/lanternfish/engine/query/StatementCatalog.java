@@ -24,8 +24,10 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.UserFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
@@ -42,11 +44,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog as the binder sees it, for a statement or for the query of a view in it. */
+/** The catalog as the binder sees it, for a statement or for a view or function in it. */
 public final class StatementCatalog implements CatalogView {
   private final Scope scope;
 
-  /** The view whose query is being bound, if any. */
+  /** The view or function whose text is being bound, if any. */
   private final @Nullable RelationEntry inside;
 
   private final BindingEffects effects;
@@ -68,11 +70,13 @@ public final class StatementCatalog implements CatalogView {
   }
 
   /** The relations that have been looked up here, leaving out those inside views. */
-  public List<Dependency> dependencies() {
+  public List<Dependency> dependencies(Map<QualifiedName, Set<String>> columnsUsed) {
     if (readsThePast) {
-      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF in a view");
+      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF in a view or function");
     }
-    return List.copyOf(used);
+    return used.stream()
+        .map(on -> on.usingOnly(columnsUsed.getOrDefault(on.target(), Set.of())))
+        .toList();
   }
 
   @Override
@@ -127,6 +131,7 @@ public final class StatementCatalog implements CatalogView {
                   .icebergColumns(external.location())
                   .orElse(external.columns()));
       case RelationEntry.View definition -> definitions(definition.columns());
+      case RelationEntry.Routine _ -> List.of();
     };
   }
 
@@ -145,6 +150,8 @@ public final class StatementCatalog implements CatalogView {
           readOnly(name, pinnedFiles("iceberg", external.location(), Map.of()));
       case RelationEntry.View definition ->
           new Relation.View(name, definition.columnNames(), definition.sql());
+      case RelationEntry.Routine _ ->
+          throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name.name() + " is a function");
     };
   }
 
@@ -222,6 +229,11 @@ public final class StatementCatalog implements CatalogView {
   }
 
   @Override
+  public void checkReturning(Relation.Table table) {
+    require(new Need.OnRelation(entry(table.name()), Privilege.SELECT));
+  }
+
+  @Override
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
     return BuiltInTables.find(name).isPresent()
@@ -240,8 +252,55 @@ public final class StatementCatalog implements CatalogView {
     return new StatementCatalog(scope, entry(inner.name()), effects);
   }
 
+  @Override
+  public List<UserFunction> userFunctions(QualifiedName name) {
+    if (inside != null && inside.query().orElse(null) instanceof RelationEntry.View view) {
+      return view.dependencies().stream()
+          .filter(on -> FunctionName.plain(on.written()).equals(name))
+          .flatMap(
+              on ->
+                  scope
+                      .catalog()
+                      .get(Keyspace.RELATIONS, RelationEntry.key(on.target()))
+                      .flatMap(entry -> userFunction(on.written(), entry))
+                      .stream())
+          .toList();
+    }
+    return scope.names().functions(name).stream()
+        .flatMap(
+            entry -> userFunction(new QualifiedName(name.schema(), entry.name()), entry).stream())
+        .toList();
+  }
+
+  private static Optional<UserFunction> userFunction(QualifiedName written, RelationEntry entry) {
+    return entry
+        .routine()
+        .map(routine -> new UserFunction(written, entry.qualifiedName(), routine.definition()));
+  }
+
+  @Override
+  public CatalogView insideFunction(UserFunction function) {
+    if (inside == null) {
+      scope.require(
+          new Need.OnSchema(requireNonNull(function.signature().schema()), Privilege.USAGE));
+      used.add(Dependency.on(function.written(), function.signature(), List.of()));
+    }
+    RelationEntry entry = entry(function.signature());
+    var body = new StatementCatalog(scope, entry, effects);
+    body.require(new Need.OnRelation(entry, Privilege.EXECUTE));
+    return body;
+  }
+
+  /**
+   * A function acts for the user even inside a view, or its owner could replace it to read what the
+   * view's owner can. In a refresh it acts for the owner of the materialized view.
+   */
   private void require(Need need) {
-    scope.require(inside == null ? need : new Need.InView(inside, need));
+    RelationEntry view =
+        inside == null || inside.routine().isPresent()
+            ? scope.caller().refreshing().orElse(null)
+            : inside;
+    scope.require(view == null ? need : new Need.InView(view, need));
   }
 
   /** As with PostgreSQL's functions, it is the user who needs the privilege, even inside a view. */

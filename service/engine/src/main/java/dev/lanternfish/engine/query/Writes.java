@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that write rows, and stages their files in the transaction. */
@@ -40,40 +41,59 @@ public final class Writes {
     this.queries = new Queries(scope);
   }
 
-  /** Returns the command's tag. */
-  public String run(DataStatement statement) {
+  /** How many rows a statement wrote, and those that it returns. */
+  private record Written(long count, RowStream returned) {
+    Written(long count) {
+      this(count, () -> null);
+    }
+  }
+
+  public Result run(DataStatement statement) {
     if (statement instanceof DataStatement.Materializing view) {
-      return materialize(view);
+      return new Result.Command(materialize(view));
     }
     if (statement instanceof DataStatement.CreateTableAs create && skips(create)) {
-      return "CREATE TABLE AS";
+      return new Result.Command("CREATE TABLE AS");
     }
     BoundStatement write = queries.bind(statement);
-    long rows =
+    Written written =
         switch (write) {
           case BoundStatement.Rows bound ->
-              append(
-                  create((DataStatement.CreateTableAs) statement, bound), bound.query(), Map.of());
-          case BoundStatement.Append bound when LiteralRows.isInsertOf(bound) -> hold(bound);
-          case BoundStatement.Append bound -> append(table(bound.table()), bound.query(), Map.of());
+              new Written(
+                  append(
+                      create((DataStatement.CreateTableAs) statement, bound),
+                      bound.query(),
+                      Map.of()));
+          case BoundStatement.Append bound when LiteralRows.isInsertOf(bound) ->
+              hold(bound.table(), bound.query(), 0);
+          case BoundStatement.Append bound ->
+              new Written(append(table(bound.table()), bound.query(), Map.of()));
+          case BoundStatement.Rewrite bound when LiteralRows.isInsertOf(bound) ->
+              hold(bound.table(), bound.query(), BoundStatement.Rewrite.FIRST_VALUE);
           case BoundStatement.Rewrite bound -> rewrite(bound);
         };
-    new ColumnRules(scope, write).passOnTo(target(statement, write));
-    scope.activity().countRows(rows);
-    if (statement instanceof DataStatement.CreateTableAs create && !create.withData()) {
-      return "CREATE TABLE AS";
+    QualifiedName target = target(statement, write);
+    new ColumnRules(scope, write).passOnTo(target);
+    Provenances.record(scope, target, write.query(), written.count());
+    scope.activity().countRows(written.count());
+    String tag = tag(statement).formatted(written.count());
+    if (statement.returnsRows()) {
+      return new Result.Rows(((BoundStatement.Rewrite) write).returned(), written.returned(), tag);
     }
+
+    return new Result.Command(tag);
+  }
+
+  private static String tag(DataStatement statement) {
     return switch (statement) {
-          case DataStatement.Insert _ -> "INSERT 0 ";
-          case DataStatement.Update _ -> "UPDATE ";
-          case DataStatement.Delete _ -> "DELETE ";
-          case DataStatement.Merge _ -> "MERGE ";
-          case DataStatement.CreateTableAs _,
-              DataStatement.Query _,
-              DataStatement.Materializing _ ->
-              "SELECT ";
-        }
-        + rows;
+      case DataStatement.Insert _ -> "INSERT 0 %d";
+      case DataStatement.Update _ -> "UPDATE %d";
+      case DataStatement.Delete _ -> "DELETE %d";
+      case DataStatement.Merge _ -> "MERGE %d";
+      case DataStatement.CreateTableAs create when !create.withData() -> "CREATE TABLE AS";
+      case DataStatement.CreateTableAs _, DataStatement.Query _, DataStatement.Materializing _ ->
+          "SELECT %d";
+    };
   }
 
   private String materialize(DataStatement.Materializing statement) {
@@ -143,23 +163,32 @@ public final class Writes {
     }
   }
 
-  private long hold(BoundStatement.Append bound) {
-    Table table = table(bound.table());
+  /**
+   * @param first the place of the table's first column. Those after its last are returned.
+   */
+  private Written hold(Relation.Table target, Query query, int first) {
+    Table table = table(target);
+    int end = first + target.columns().size();
     Page page;
     try (var _ = scope.activity().effort()) {
-      page = LiteralRows.compute(bound.query(), scope.context());
+      page = LiteralRows.compute(query, scope.context());
     }
     if (page.getPositionCount() > 0) {
-      scope.transaction().hold(table, page);
+      scope.transaction().hold(table, page.getColumns(IntStream.range(first, end).toArray()));
     }
-    return page.getPositionCount();
+    return new Written(
+        page.getPositionCount(),
+        RowStream.of(page.getColumns(IntStream.range(end, page.getChannelCount()).toArray())));
   }
 
-  private long rewrite(BoundStatement.Rewrite bound) {
+  private Written rewrite(BoundStatement.Rewrite bound) {
     Table table = table(bound.table());
     BoundStatement.StoredChanges changes = storeChanges(bound).map(bound.stored()).orElse(null);
     if (changes == null) {
-      return 0;
+      return new Written(0);
+    }
+    if (bound.decidesEveryRow()) {
+      scope.transaction().changeTables().relyOnRows(table.name());
     }
     List<String> files = new ArrayList<>();
     long changed = 0;
@@ -180,7 +209,9 @@ public final class Writes {
     }
     scope.transaction().changeTables().replace(table.name(), files, written);
     mergeScattered(table, written);
-    return changed + inserted;
+    return bound.returned().isEmpty()
+        ? new Written(changed + inserted)
+        : new Written(changed + inserted, queries.stream(changes.returned()));
   }
 
   /**

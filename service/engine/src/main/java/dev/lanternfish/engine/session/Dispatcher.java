@@ -71,7 +71,7 @@ final class Dispatcher {
     Description description = new Queries(scope).binder().describe(data, declared);
     return new Session.Signature(
         description.parameterTypes(),
-        statement instanceof DataStatement.Query
+        statement instanceof DataStatement && data.returnsRows()
             ? Optional.of(description.columns())
             : fixedColumns(statement));
   }
@@ -108,7 +108,7 @@ final class Dispatcher {
     Authorizer.authorize(scope, statement);
     return switch (statement) {
       case DataStatement.Query query -> new Queries(scope).select(query, maxRows);
-      case DataStatement write -> new Result.Command(new Writes(scope).run(write));
+      case DataStatement write -> new Writes(scope).run(write);
       case SchemaStatement ddl -> {
         scope.transaction().writeHeldRows();
         yield new Result.Command(new SchemaCommands(scope).run(ddl));

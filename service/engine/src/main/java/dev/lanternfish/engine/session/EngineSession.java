@@ -26,6 +26,7 @@ import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.SqlParser;
+import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -158,7 +159,9 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     runner.run(
         portal,
         maxRows == 0 ? Long.MAX_VALUE : maxRows,
-        () -> portal.shape().isEmpty() && client.syncFollows());
+        () ->
+            (portal.shape().isEmpty() || portal.statement() instanceof DataStatement.Changing)
+                && client.syncFollows());
   }
 
   @Override

@@ -27,6 +27,8 @@ import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import io.trino.spi.Page;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a session's portals, one at a time, and sends their results. */
 final class PortalRunner {
+  private static final long MAX_HELD_BYTES = 1 << 20;
+
   private final EngineSession session;
   private final TransactionBlock transaction;
   private final Activities activities;
@@ -127,7 +131,7 @@ final class PortalRunner {
     Optional<String> tag =
         switch (result) {
           case Result.Command command -> Optional.of(command.tag());
-          case Result.Rows _ -> send(portal, requireNonNull(portal.activity()), maxRows);
+          case Result.Rows _ -> send(portal, requireNonNull(portal.activity()), maxRows, isLast);
         };
     if (tag.isPresent() && isLast.getAsBoolean()) {
       transaction.commitIfImplicit();
@@ -318,20 +322,42 @@ final class PortalRunner {
   }
 
   /** Returns the tag, or nothing if the row limit was reached. */
-  private Optional<String> send(Portal portal, Activity activity, long maxRows) {
+  private Optional<String> send(
+      Portal portal, Activity activity, long maxRows, BooleanSupplier isLast) {
     Cursor cursor = portal.cursor();
     RowShape shape = portal.shape().orElseThrow();
     ZoneId timeZone = session.timeZone();
     RowStream rows = cursor.take(maxRows);
+    boolean returning = portal.statement() instanceof DataStatement.Changing;
+    if (returning) {
+      rows = afterCommit(rows, () -> cursor.ended() && isLast.getAsBoolean());
+    }
     long sent = 0;
     for (Page page = rows.next(); page != null; page = rows.next()) {
       client.rows(shape, page, timeZone);
       // The next page may be waiting for a model.
       client.flush();
       sent += page.getPositionCount();
-      activity.countRows(page.getPositionCount());
+      activity.countRows(returning ? 0 : page.getPositionCount());
     }
     return cursor.ended() ? Optional.of(cursor.rows().tag().formatted(sent)) : Optional.empty();
+  }
+
+  /**
+   * Holds back the rows of RETURNING, if they are few, so that a conflict can still be run again.
+   */
+  private RowStream afterCommit(RowStream rows, BooleanSupplier mayCommit) {
+    Deque<Page> held = new ArrayDeque<>();
+    for (long bytes = 0; bytes < MAX_HELD_BYTES && rows.next() instanceof Page page; ) {
+      held.add(page);
+      bytes += page.getSizeInBytes();
+    }
+    if (mayCommit.getAsBoolean()) {
+      transaction.commitIfImplicit();
+    } else {
+      transaction.rerun().giveUp();
+    }
+    return () -> held.isEmpty() ? rows.next() : held.remove();
   }
 
   private void fail(Portal portal, Throwable failure) {

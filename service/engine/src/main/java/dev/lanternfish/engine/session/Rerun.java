@@ -43,7 +43,7 @@ final class Rerun {
   private long keptCharacters;
   private boolean possible = true;
 
-  /** Whether all that the statement does is undone by a rollback, and it sends only its tag. */
+  /** Whether all that the statement does is undone by a rollback. */
   static boolean isRepeatable(Statement statement) {
     return switch (statement) {
       case DataStatement data -> !(data instanceof DataStatement.Query);
@@ -118,7 +118,7 @@ final class Rerun {
     }
   }
 
-  private void giveUp() {
+  void giveUp() {
     told.clear();
     possible = false;
   }

@@ -25,7 +25,7 @@ final class TemporaryTables {
     // A view may rightly go with another session's DROP ... CASCADE.
     keys =
         catalog.list(Keyspace.RELATIONS, schema).stream()
-            .filter(relation -> !(relation.body() instanceof RelationEntry.View))
+            .filter(relation -> relation.query().isEmpty())
             .map(RelationEntry::key)
             .toList();
   }

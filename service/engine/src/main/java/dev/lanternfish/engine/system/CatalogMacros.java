@@ -112,9 +112,22 @@ final class CatalogMacros {
         "CASE WHEN $1 IN (20, 21, 23) THEN 0 WHEN $1 = 1700 THEN nullif($2, -1) - 4 & 2047 END",
         OID,
         INTEGER);
-    // Whoever may connect may call any built-in function.
-    define("has_function_privilege", BOOLEAN, "upper($2) = 'EXECUTE'", TEXT, TEXT);
-    define("has_function_privilege", BOOLEAN, "upper($3) = 'EXECUTE'", TEXT, TEXT, TEXT);
+    define(
+        "has_function_privilege",
+        BOOLEAN,
+        "has_function_privilege(current_user, $1, $2)",
+        TEXT,
+        TEXT);
+    // Whoever may connect may call any built-in function, and those are not listed.
+    define(
+        "has_function_privilege",
+        BOOLEAN,
+"""
+upper($3) = 'EXECUTE' AND coalesce((SELECT bool_or(role_oid = $1::regrole) FROM system.privileges
+WHERE kind = 'function' AND replace($2, ' ', '') IN (oid::text, replace(name, ' ', ''), replace(substr(name, strpos(name, '.') + 1), ' ', ''))), true)""",
+        TEXT,
+        TEXT,
+        TEXT);
     define(
         "pg_get_function_arguments pg_get_function_identity_arguments",
         TEXT,

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
@@ -7,18 +10,24 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.Provenance;
 import dev.lanternfish.engine.catalog.RoleEntry;
+import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Quantities;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of the system schema that list gateways, models and users. */
+/**
+ * The tables of the system schema that list gateways, models and users, and the models behind each
+ * table.
+ */
 final class DefinitionTables {
   private DefinitionTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(gateways(), models(), users());
+    return List.of(gateways(), models(), users(), provenance());
   }
 
   /** Everyone may see the quotas. Where a gateway is, only an administrator. */
@@ -93,5 +102,44 @@ final class DefinitionTables {
         .bool("administrator", RoleEntry::superuser)
         .column("member_of", SqlType.arrayOf(SqlType.TEXT), role -> List.copyOf(role.memberOf()))
         .number("daily_model_cost", RoleEntry::dailyModelCost);
+  }
+
+  private record Made(RelationInfo table, Provenance.Commit commit, Provenance.Call call) {}
+
+  /** A prompt can quote data, so only the table's owner and the writer see it. */
+  private static List<Made> made(Scope scope) {
+    Principal viewer = scope.principal();
+    List<Made> all = new ArrayList<>();
+    for (RelationInfo table : RelationInfo.where(scope, RelationInfo::isStored)) {
+      for (Provenance each : Provenance.of(scope.catalog(), requireNonNull(table.entry()))) {
+        each.commits().stream()
+            .filter(
+                commit ->
+                    viewer.owns(table.access()) || viewer.oversees(commit.user(), commit.userId()))
+            .forEach(
+                commit -> each.calls().forEach(call -> all.add(new Made(table, commit, call))));
+      }
+    }
+    return all;
+  }
+
+  private static BuiltInTable<Made> provenance() {
+    return BuiltInTable.inSystem("provenance", DefinitionTables::made)
+        .text("schema_name", made -> made.table().schema())
+        .text("table_name", made -> made.table().simpleName())
+        .instant("written_at", made -> made.commit().at())
+        .text("query_id", made -> made.commit().queryId())
+        .text("user_name", made -> made.commit().user())
+        .text("job", made -> made.commit().job())
+        .bigint("rows", made -> made.commit().rows())
+        .text("model", made -> made.call().model())
+        .text("remote_name", made -> made.call().remoteName())
+        .number("temperature", made -> made.call().temperature())
+        .text("parameters", made -> made.call().parameters())
+        .text("prompt", made -> made.call().prompt())
+        .number(
+            "agreement",
+            made -> made.call().agreement() instanceof Agreement asked ? asked.allRows() : null)
+        .column("notes", SqlType.arrayOf(SqlType.TEXT), made -> made.commit().notes());
   }
 }

@@ -7,25 +7,58 @@ import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The catalogs of functions: the library's, the catalog's own and those that call a model. */
+/**
+ * The catalogs of functions: the library's, the catalog's own, those that call a model, and users'.
+ */
 final class PgFunctions {
   static final int FIRST_OID = 3000;
-  private static final int LANGUAGE = 12;
+  private static final int INTERNAL = 12;
+  private static final int SQL = 14;
 
-  private record Listed(int oid, Declaration function) {
+  private record Listed(int oid, Declaration function, @Nullable RelationEntry made) {
+    Listed(int oid, Declaration function) {
+      this(oid, function, null);
+    }
+
+    static Listed of(RelationEntry entry) {
+      FunctionDefinition function = entry.routine().orElseThrow().definition();
+      return new Listed(
+          entry.oid(),
+          scalar(
+              FunctionName.plain(entry.qualifiedName()).name(),
+              function.parameterTypes(),
+              function.result()),
+          entry);
+    }
+
+    String schema() {
+      return made == null ? BuiltInTables.PG_CATALOG : made.schema();
+    }
+
+    Optional<FunctionDefinition> definition() {
+      return Optional.ofNullable(made)
+          .flatMap(RelationEntry::routine)
+          .map(RelationEntry.Routine::definition);
+    }
+
     String name() {
       return function.name();
     }
@@ -47,6 +80,11 @@ final class PgFunctions {
       String name, FunctionKind kind, List<SqlType> parameters, SqlType result) {
     return new Declaration(
         name, kind, parameters.stream().map(SqlType::oid).toList(), false, result.oid(), false);
+  }
+
+  private static List<Listed> listed(Scope scope) {
+    return Stream.concat(ALL.get().stream(), RelationInfo.functions(scope).stream().map(Listed::of))
+        .toList();
   }
 
   private static List<Listed> list() {
@@ -100,12 +138,21 @@ final class PgFunctions {
   }
 
   private static BuiltInTable<Listed> procedures() {
-    return BuiltInTable.inPgCatalog("pg_proc", _ -> ALL.get())
+    return BuiltInTable.inPgCatalog("pg_proc", PgFunctions::listed)
         .oid("oid", Listed::oid)
         .name("proname", Listed::name)
-        .constant(SqlType.OID, Oids.schema(BuiltInTables.PG_CATALOG), "pronamespace")
-        .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "proowner")
-        .constant(SqlType.OID, LANGUAGE, "prolang")
+        .oid("pronamespace", listed -> Oids.schema(listed.schema()))
+        .oid(
+            "proowner",
+            listed ->
+                Oids.role(
+                    listed.made() instanceof RelationEntry made
+                        ? made.access().owner()
+                        : Bootstrap.ADMINISTRATOR))
+        .oid("prolang", listed -> listed.made() == null ? INTERNAL : SQL)
+        .bool(
+            "proisstrict",
+            listed -> listed.definition().map(FunctionDefinition::strict).orElse(false))
         .text("prokind", listed -> kind(listed.function()))
         .constant(SqlType.BOOLEAN, false, "prosecdef")
         .bool("proretset", listed -> listed.function().kind() == FunctionKind.SET_RETURNING)
@@ -122,26 +169,37 @@ final class PgFunctions {
         .constant(SqlType.arrayOf(SqlType.TEXT), null, "proargmodes proargnames proacl")
         .constant(SqlType.TEXT, null, "proargdefaults")
         .constant(SqlType.SMALLINT, 0, "pronargdefaults")
-        .text("prosrc", Listed::name);
+        .text(
+            "prosrc",
+            listed -> listed.definition().map(FunctionDefinition::sql).orElse(listed.name()));
   }
 
   /** What {@code pg_get_function_arguments} and {@code pg_get_function_result} read. */
   private static BuiltInTable<Listed> signatures() {
-    return BuiltInTable.inSystem("functions", _ -> ALL.get())
+    return BuiltInTable.inSystem("functions", PgFunctions::listed)
         .text("name", Listed::name)
-        .text("arguments", listed -> arguments(listed.function()))
+        .text(
+            "arguments",
+            listed ->
+                listed
+                    .definition()
+                    .map(PgFunctions::parameters)
+                    .orElseGet(() -> arguments(listed.function())))
         .text(
             "result",
             listed ->
                 (listed.function().kind() == FunctionKind.SET_RETURNING ? "SETOF " : "")
                     + PgTypes.sqlName(listed.function().result()))
+        .name("schema_name", Listed::schema)
+        .text("definition", listed -> listed.definition().map(FunctionDefinition::sql).orElse(null))
         .oid("oid", Listed::oid);
   }
 
   private static BuiltInTable<Listed> routines() {
-    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "routines", _ -> ALL.get())
+    return new BuiltInTable<>(BuiltInTables.INFORMATION_SCHEMA, "routines", PgFunctions::listed)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "specific_catalog routine_catalog")
-        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "specific_schema routine_schema")
+        .name("specific_schema", Listed::schema)
+        .name("routine_schema", Listed::schema)
         .name("specific_name", listed -> listed.name() + "_" + listed.oid())
         .name("routine_name", Listed::name)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "type_udt_catalog")
@@ -153,15 +211,19 @@ final class PgFunctions {
                     .map(PgTypes::catalogName)
                     .orElse("anyelement"))
         .constant(SqlType.INTEGER, null, "character_maximum_length numeric_precision numeric_scale")
-        .constant(SqlType.TEXT, null, "routine_definition")
+        .text(
+            "routine_definition",
+            listed -> listed.definition().map(FunctionDefinition::sql).orElse(null))
         .text("routine_type", listed -> routineType(listed.function()))
         .text(
             "data_type",
             listed -> PgTypes.sqlName(listed.function().result()).replaceFirst(".*\\[]", "ARRAY"));
   }
 
-  private static BuiltInTable<String> languages() {
-    return PgServerTables.single("pg_language", LANGUAGE, "lanname", "internal")
+  private static BuiltInTable<Integer> languages() {
+    return BuiltInTable.inPgCatalog("pg_language", _ -> List.of(INTERNAL, SQL))
+        .oid("oid", oid -> oid)
+        .name("lanname", oid -> oid == SQL ? "sql" : "internal")
         .constant(SqlType.OID, Oids.role(Bootstrap.ADMINISTRATOR), "lanowner")
         .constant(SqlType.OID, 0, "lanplcallfoid")
         .constant(SqlType.BOOLEAN, false, "lanispl lanpltrusted");
@@ -177,6 +239,15 @@ final class PgFunctions {
 
   private static @Nullable String routineType(Declaration function) {
     return kind(function).equals("f") ? "FUNCTION" : null;
+  }
+
+  private static String parameters(FunctionDefinition function) {
+    return function.parameters().stream()
+        .map(
+            each ->
+                (each.name() + " " + each.type()).strip()
+                    + (each.defaultSql() == null ? "" : " DEFAULT " + each.defaultSql()))
+        .collect(joining(", "));
   }
 
   private static String arguments(Declaration function) {

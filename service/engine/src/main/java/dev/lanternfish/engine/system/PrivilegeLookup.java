@@ -73,6 +73,15 @@ final class PrivilegeLookup {
               schema.access(),
               Access.ON_SCHEMAS));
     }
+    for (var function : RelationInfo.functions(scope)) {
+      all.add(
+          new Securable(
+              "function",
+              function.qualifiedName().toString(),
+              function.oid(),
+              function.access(),
+              Access.ON_FUNCTIONS));
+    }
     Set<Privilege> usage = Set.of(Privilege.USAGE);
     for (var model : scope.catalog().list(Keyspace.MODELS)) {
       all.add(new Securable("model", model.name(), 0, model.access(), usage));

@@ -39,15 +39,24 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
 
   /** Leaves out other sessions' temporary relations, and schemas that the user cannot use. */
   static List<RelationInfo> all(Scope scope) {
-    Set<String> schemas =
-        PgRelations.schemas(scope).stream().map(SchemaEntry::name).collect(Collectors.toSet());
     return Stream.concat(
             BuiltInTables.all().stream()
                 .map(table -> new RelationInfo(scope, table.qualifiedName(), null)),
-            scope.catalog().list(Keyspace.RELATIONS).stream()
-                .filter(entry -> schemas.contains(entry.schema()))
+            entries(scope)
+                .filter(entry -> entry.routine().isEmpty())
                 .map(entry -> new RelationInfo(scope, entry.qualifiedName(), entry)))
         .toList();
+  }
+
+  static List<RelationEntry> functions(Scope scope) {
+    return entries(scope).filter(entry -> entry.routine().isPresent()).toList();
+  }
+
+  private static Stream<RelationEntry> entries(Scope scope) {
+    Set<String> schemas =
+        PgRelations.schemas(scope).stream().map(SchemaEntry::name).collect(Collectors.toSet());
+    return scope.catalog().list(Keyspace.RELATIONS).stream()
+        .filter(entry -> schemas.contains(entry.schema()));
   }
 
   static List<RelationInfo> where(Scope scope, Predicate<RelationInfo> condition) {
@@ -129,6 +138,7 @@ record RelationInfo(Scope scope, QualifiedName name, @Nullable RelationEntry ent
   List<RelationInfo> reads() {
     return entry != null && entry.query().orElse(null) instanceof RelationEntry.View view
         ? view.reads(scope.catalog()).stream()
+            .filter(read -> read.routine().isEmpty())
             .map(read -> new RelationInfo(scope, read.qualifiedName(), read))
             .toList()
         : List.of();

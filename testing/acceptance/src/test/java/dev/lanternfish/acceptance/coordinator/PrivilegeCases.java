@@ -3,6 +3,7 @@ package dev.lanternfish.acceptance.coordinator;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.ADMINISTERS;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.CREATES_IN_SCHEMA;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.DELETES;
+import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.EXECUTES;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.HEIR;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.INSERTS;
 import static dev.lanternfish.acceptance.coordinator.PrivilegeCases.Right.OWNS;
@@ -34,6 +35,7 @@ final class PrivilegeCases {
     READS_VIEW,
     OWNS,
     USES_MODEL,
+    EXECUTES,
     HEIR,
     ADMINISTERS;
 
@@ -41,7 +43,7 @@ final class PrivilegeCases {
       return this == other
           || switch (this) {
             case ADMINISTERS -> true;
-            case OWNS -> EnumSet.range(SELECTS, READS_VIEW).contains(other);
+            case OWNS -> other == EXECUTES || EnumSet.range(SELECTS, READS_VIEW).contains(other);
             case OWNS_SCHEMA -> other == USES_SCHEMA || other == CREATES_IN_SCHEMA;
             default -> false;
           };
@@ -68,6 +70,15 @@ final class PrivilegeCases {
       GRANT TRUNCATE ON s.t TO truncates;
       GRANT SELECT ON s.v TO reads_view;
       GRANT USAGE ON MODEL small TO uses_model;
+      CREATE FUNCTION s.f(n int) RETURNS text RETURN ai_complete('x' || n || (SELECT max(id) FROM s.t));
+      CREATE FUNCTION s.g() RETURNS int RETURN 1;
+      ALTER FUNCTION s.f OWNER TO owns;
+      ALTER FUNCTION s.g OWNER TO owns;
+      REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA s FROM PUBLIC;
+      GRANT EXECUTE ON FUNCTION s.f(int), s.g() TO executes;
+      CREATE VIEW s.calling AS SELECT s.f(1);
+      GRANT SELECT ON s.calling TO reads_view;
+      ALTER VIEW s.calling OWNER TO owns;
       CREATE ROLE other;
       CREATE GATEWAY spare WITH (url = 'URL', requests_per_second = 1);
       COPY s.t TO 'DIR/t.csv' WITH (FORMAT csv);
@@ -105,6 +116,19 @@ final class PrivilegeCases {
           inSchema("REFRESH MATERIALIZED VIEW s.m", OWNS),
           inSchema("DROP MATERIALIZED VIEW s.m", OWNS),
           inSchema("DROP VIEW s.v", OWNS),
+          inSchema("SELECT s.f(1)", EXECUTES, SELECTS, USES_MODEL),
+          inSchema("TABLE s.calling", READS_VIEW, EXECUTES, SELECTS, USES_MODEL),
+          inSchema("CREATE FUNCTION s.h() RETURNS int RETURN s.g()", CREATES_IN_SCHEMA, EXECUTES),
+          inSchema(
+              "CREATE OR REPLACE FUNCTION s.g() RETURNS int RETURN 2", CREATES_IN_SCHEMA, OWNS),
+          inSchema("DROP FUNCTION s.g", OWNS),
+          inSchema("ALTER FUNCTION s.g() RENAME TO h", OWNS),
+          inSchema("GRANT EXECUTE ON FUNCTION s.g TO other", OWNS),
+          of("GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA s TO other", OWNS),
+          inSchema("CREATE TABLE s.alike (LIKE s.t)", CREATES_IN_SCHEMA, SELECTS),
+          inSchema("INSERT INTO s.t VALUES (2) RETURNING id", INSERTS, SELECTS),
+          inSchema("DELETE FROM s.t RETURNING *", DELETES, SELECTS),
+          inSchema("UPDATE s.t SET id = 2 RETURNING 1", UPDATES),
           inSchema("DROP TABLE IF EXISTS missing, s.t CASCADE", OWNS),
           inSchema("ALTER TABLE s.t ADD note text", OWNS),
           inSchema("ALTER TABLE s.t RENAME TO u", OWNS),

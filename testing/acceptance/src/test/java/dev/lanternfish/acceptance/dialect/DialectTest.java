@@ -99,6 +99,34 @@ class DialectTest {
   }
 
   @Test
+  void functionsCopiedColumnsAndReturningAgree() throws Exception {
+    try (SideBySide both = connect("definitions")) {
+      statements("definitions").forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  /** PostgreSQL 16 lacks BY SOURCE, so it is given the join that the clause stands for. */
+  @Test
+  void generatedMergesBySourceAgree() throws Exception {
+    StatementGenerator generator = new StatementGenerator(new QueryGenerator(SEED));
+    try (SideBySide both = connect("by_source")) {
+      both.setUp("SET search_path = by_source, public");
+      generator.table(StatementGenerator.CHANGED, 40).forEach(both::setUp);
+      for (int i = 0; i < 10 * SCALE; i++) {
+        StatementGenerator.Equivalent merge = generator.mergeBySource();
+        assertThat(both.ours(merge.ours()).rows())
+            .as(merge.ours())
+            .isEqualTo(both.reference(merge.reference()).rows());
+        both.compare(
+            "TABLE changed -- after " + merge.ours().replace("ORDER BY", "order by"),
+            Scales.COMPARED);
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void timesInADefinitionAreReadWhenItIsMade() throws Exception {
     try (SideBySide both = connect("zones")) {
       List.of(

@@ -81,7 +81,47 @@ final class StatementGenerator {
     return "SELECT " + operation + " FROM many";
   }
 
+  record Equivalent(String ours, String reference) {}
+
+  Equivalent mergeBySource() {
+    ExpressionGenerator target = queries.start(QueryGenerator.columnsOf(CHANGED));
+    ExpressionGenerator source = queries.start(QueryGenerator.columnsOf("s"));
+    String rows = source.fill("(SELECT * FROM many s WHERE <bool>)", 1);
+    String matched =
+        dice.percent(30) ? "false" : target.with(QueryGenerator.columnsOf("s")).fill("<bool>", 1);
+    String inserted = dice.percent(30) ? null : source.fill("<bool>", 1);
+    String deleted = target.fill("<bool>", 1);
+    String number = target.fill("<int> % 20", 1);
+    String clauses =
+        " WHEN %1$s AND (%3$s) THEN DELETE WHEN %1$s THEN UPDATE SET c_int = %4$s WHEN %2$s AND (%5$s) THEN UPDATE SET c_text = s.c_text";
+    String insert =
+        inserted == null
+            ? ""
+            : " WHEN NOT MATCHED AND " + inserted + " THEN INSERT VALUES (s.id, s.c_int)";
+    return new Equivalent(
+        "MERGE INTO changed USING "
+            + rows
+            + " s ON s.id = changed.id"
+            + clauses.formatted("NOT MATCHED BY SOURCE", "MATCHED", deleted, number, matched)
+            + insert,
+        "MERGE INTO changed USING (SELECT s.*, s.id IS NULL AS absent, coalesce(s.id, t.id) AS key FROM "
+            + rows
+            + " s FULL JOIN changed t ON s.id = t.id) s ON s.key = changed.id"
+            + clauses.formatted("MATCHED AND absent", "MATCHED", deleted, number, matched)
+            + insert);
+  }
+
   String change() {
+    String change = plainChange();
+    return change.startsWith("MERGE") || dice.percent(50)
+        ? change
+        : change
+            + queries
+                .start(QueryGenerator.columnsOf(CHANGED))
+                .fill(" RETURNING changed.*, <int>, <text>", 1);
+  }
+
+  private String plainChange() {
     ExpressionGenerator target = queries.start(QueryGenerator.columnsOf(CHANGED));
     ExpressionGenerator joined = target.with(QueryGenerator.columnsOf("s"));
     ExpressionGenerator source = queries.start(QueryGenerator.columnsOf("s"));

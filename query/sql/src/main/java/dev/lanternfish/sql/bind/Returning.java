@@ -1,0 +1,61 @@
+package dev.lanternfish.sql.bind;
+
+import com.google.common.collect.Streams;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.syntax.Change;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The rows of a change, with what RETURNING says about each.
+ *
+ * @param row the table's columns: the new values, or a deleted row's old ones
+ */
+record Returning(Rel rel, List<Term> row, List<Field> fields) {
+  /** The column through which {@code merge_action()} is read. */
+  static final String ACTION = "merge_action()";
+
+  /**
+   * @param visible puts the table's row among the other tables that RETURNING may read
+   */
+  static Returning bind(
+      Change change,
+      Target target,
+      Rel rel,
+      List<Term> row,
+      Scope outer,
+      UnaryOperator<Source> visible) {
+    if (change.returning().isEmpty()) {
+      return new Returning(rel, row, List.of());
+    }
+    // Computed once, so that what is returned is what is stored.
+    Output stored =
+        new Output(
+                rel,
+                Streams.zip(
+                        target.columns().stream().map(ColumnDefinition::name),
+                        row.stream(),
+                        Field::new)
+                    .toList())
+            .computed();
+    Scope scope =
+        outer.inner(
+            visible.apply(Source.of(stored, target.table().name(), change.target().alias())),
+            Clause.RETURNING);
+    SelectList list = SelectList.of(change.returning(), scope);
+    list.bindRest();
+    if (stored.values().stream().anyMatch(scope.findings().columnsRead()::contains)) {
+      scope.environment().catalog().checkReturning(target.table());
+    }
+    return new Returning(
+        stored.rel(),
+        stored.values(),
+        Streams.zip(
+                list.names().stream(),
+                list.values().stream().map(scope.typing()::typed),
+                Field::new)
+            .toList());
+  }
+}

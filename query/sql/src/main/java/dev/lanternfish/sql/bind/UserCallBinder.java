@@ -1,0 +1,200 @@
+package dev.lanternfish.sql.bind;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.CastContext;
+import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.CatalogView;
+import dev.lanternfish.sql.UserFunction;
+import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.FunctionDefinition;
+import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.Expression.Call;
+import dev.lanternfish.sql.syntax.QueryBody;
+import dev.lanternfish.sql.syntax.QueryExpression;
+import dev.lanternfish.sql.syntax.With;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Calls of the functions that users made, each of which is replaced by the function's body. */
+final class UserCallBinder {
+  /** A function that takes the call's arguments, which are null where it has a default. */
+  private record Match(UserFunction function, List<@Nullable Term> arguments) {
+    /** Lower is better. As in PostgreSQL, a literal would rather be text. */
+    int casts() {
+      int casts = 0;
+      for (int i = 0; i < arguments.size(); i++) {
+        SqlType wanted = function.definition().parameterTypes().get(i);
+        if (arguments.get(i) instanceof Term given) {
+          SqlType type = Terms.isUntyped(given) ? SqlType.TEXT : given.type().unbounded();
+          casts += type.equals(wanted) ? 0 : 1;
+        }
+      }
+      return casts;
+    }
+  }
+
+  private final Scope scope;
+  private final Typing typing;
+  private final Call call;
+  private final List<UserFunction> candidates;
+
+  private UserCallBinder(Scope scope, Call call, List<UserFunction> candidates) {
+    this.scope = scope;
+    this.typing = scope.typing();
+    this.call = call;
+    this.candidates = candidates;
+  }
+
+  /** Empty unless users made a function of that name. None can stand in for a built-in. */
+  static Optional<UserCallBinder> of(Call call, Scope scope) {
+    CatalogView catalog = scope.environment().catalog();
+    if (CallBinder.isBuiltIn(call.function(), call.arguments().size(), catalog)) {
+      return Optional.empty();
+    }
+    List<UserFunction> candidates = catalog.userFunctions(call.function());
+    return candidates.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new UserCallBinder(scope, call, candidates));
+  }
+
+  /** The expression that a body stands for. */
+  static Expression body(String sql) {
+    QueryExpression query = StatementParser.parseQuery(sql);
+    if (query.body() instanceof QueryBody.Select select
+        && select.items().size() == 1
+        && query.equals(QueryExpression.of(QueryBody.Select.of(select.items(), List.of())))) {
+      return select.items().getFirst().value();
+    }
+    var first = new QueryExpression.Limits(null, new Expression.NumberLiteral("1"), false);
+    return new Expression.ScalarQuery(
+        query.limits().equals(QueryExpression.Limits.NONE)
+            ? new QueryExpression(query.with(), query.body(), query.orderBy(), first)
+            : new QueryExpression(With.NONE, query, List.of(), first));
+  }
+
+  static Term result(Term value, FunctionDefinition function, Typing typing) {
+    if (!Casts.allowed(value.type(), function.result(), CastContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "return type mismatch in function declared to return %s: its body gives %s"
+              .formatted(function.result(), value.type().unbounded()));
+    }
+    return typing.cast(value, function.result(), CastContext.ASSIGNMENT);
+  }
+
+  Term bind() {
+    Match match = resolve();
+    FunctionDefinition definition = match.function().definition();
+    // A body with a subquery binds differently each time, and would not be known for a key.
+    Map<Object, Term> keys = scope.level().callsInKeys();
+    Term value = keys.get(match);
+    if (value == null) {
+      value = inline(match, (body, inside) -> result(inside.bind(body), definition, typing));
+    }
+    if (scope.clause() == Clause.GROUP_BY) {
+      keys.put(match, value);
+    }
+    return value;
+  }
+
+  /** Binds something else about the body than its value. */
+  Term bind(BiFunction<Expression, Scope, Term> about) {
+    return inline(resolve(), about);
+  }
+
+  private Term inline(Match match, BiFunction<Expression, Scope, Term> bind) {
+    FunctionDefinition definition = match.function().definition();
+    List<Term> arguments = new ArrayList<>();
+    for (ColumnDefinition parameter : definition.parameters()) {
+      Term given = match.arguments().get(arguments.size());
+      arguments.add(
+          given == null
+              ? Target.defaultValue(scope.environment(), parameter)
+              : typing.argument(given, parameter.type()));
+    }
+    Scope inside =
+        scope.insideFunction(
+            scope.environment().catalog().insideFunction(match.function()),
+            call.name(),
+            names(definition),
+            arguments);
+    Term value = bind.apply(body(definition.sql()), inside);
+    if (!definition.strict()) {
+      return value;
+    }
+    List<Term> present =
+        IntStream.rangeClosed(1, arguments.size())
+            .mapToObj(
+                number -> Terms.not(Terms.isNull(inside.bind(new Expression.Parameter(number)))))
+            .toList();
+    return Terms.choose(List.of(Terms.and(present), value), Terms.nullOf(value.type()));
+  }
+
+  static List<String> names(FunctionDefinition function) {
+    return function.parameters().stream().map(ColumnDefinition::name).toList();
+  }
+
+  private Match resolve() {
+    CallBinder.checkPlain(call);
+    if (scope.clause() == Clause.DEFAULT) {
+      throw SqlException.unsupported("a user's function in a DEFAULT expression");
+    }
+    List<Term> positional = scope.bindAll(call.arguments());
+    Map<String, Term> named = new LinkedHashMap<>();
+    call.named().forEach((name, value) -> named.put(name, scope.bind(value)));
+    Set<List<SqlType>> seen = new HashSet<>();
+    List<Match> matches =
+        candidates.stream()
+            // One that is earlier on the search path hides another with the same parameters.
+            .filter(function -> seen.add(function.definition().parameterTypes()))
+            .flatMap(function -> match(function, positional, named).stream())
+            .sorted(Comparator.comparingInt(Match::casts))
+            .toList();
+    if (matches.isEmpty()) {
+      throw CallBinder.undefined(
+          call.name(), Terms.concat(positional, List.copyOf(named.values())));
+    }
+    if (matches.size() > 1 && matches.get(0).casts() == matches.get(1).casts()) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "the call fits both %s and %s: cast its arguments"
+              .formatted(
+                  matches.get(0).function().signature(), matches.get(1).function().signature()));
+    }
+    return matches.getFirst();
+  }
+
+  private static Optional<Match> match(
+      UserFunction function, List<Term> positional, Map<String, Term> named) {
+    List<String> names = names(function.definition());
+    if (positional.size() > names.size()
+        || !names.subList(positional.size(), names.size()).containsAll(named.keySet())) {
+      return Optional.empty();
+    }
+    List<@Nullable Term> arguments = new ArrayList<>();
+    for (ColumnDefinition parameter : function.definition().parameters()) {
+      int index = arguments.size();
+      Term given = index < positional.size() ? positional.get(index) : named.get(parameter.name());
+      if (given == null
+          ? parameter.defaultSql() == null
+          : !Casts.isImplicit(given.type(), parameter.type())) {
+        return Optional.empty();
+      }
+      arguments.add(given);
+    }
+    return Optional.of(new Match(function, arguments));
+  }
+}

@@ -1,0 +1,79 @@
+-- Functions, LIKE and RETURNING. Each statement builds on those before it.
+CREATE TABLE items (id integer NOT NULL DEFAULT 7, name varchar(10), price numeric(6,2) DEFAULT 1.5)
+INSERT INTO items VALUES (1, 'a', 1), (2, 'b', 2.5), (3, NULL, NULL), (4, 'a', 4) RETURNING *
+INSERT INTO items DEFAULT VALUES RETURNING id + 1 AS next, price, 'x', items.name
+INSERT INTO items AS i SELECT id + 10, upper(name), price * 1.111 FROM items RETURNING i.*, (SELECT count(*) FROM items)
+INSERT INTO items SELECT 1 WHERE false RETURNING id
+INSERT INTO items VALUES (NULL) RETURNING id
+INSERT INTO items VALUES (20) RETURNING count(*)
+INSERT INTO items VALUES (20) RETURNING 1 / (id - 20)
+INSERT INTO items VALUES (20) RETURNING missing
+UPDATE items SET price = price * 1.005 WHERE id > 10 RETURNING id, price, ARRAY[id], to_jsonb(items), interval '1 day' * id, 'a'::name, pg_typeof(price)::text
+UPDATE items i SET name = v.name FROM (VALUES (11, 'x'), (12, 'y')) v (id, name) WHERE v.id = i.id RETURNING *
+DELETE FROM items USING (VALUES (11, 'gone')) v (n, note) WHERE id = n RETURNING *
+DELETE FROM items WHERE id > 10 RETURNING name, price
+DELETE FROM items WHERE false RETURNING name
+COMMENT ON COLUMN items.name IS 'shown'
+CREATE TABLE alike (first int, LIKE items, last text)
+CREATE TABLE same (LIKE items INCLUDING ALL)
+CREATE TABLE nearly (LIKE items INCLUDING ALL EXCLUDING DEFAULTS)
+CREATE TABLE twice (id int, LIKE items)
+CREATE TABLE lost (LIKE missing)
+INSERT INTO alike DEFAULT VALUES
+INSERT INTO alike (id, name) VALUES (1, 'n') RETURNING *
+INSERT INTO same DEFAULT VALUES RETURNING *
+INSERT INTO nearly DEFAULT VALUES
+SELECT col_description('same'::regclass, 2), col_description('alike'::regclass, 3)
+CREATE FUNCTION twice(n integer) RETURNS bigint RETURN n + n
+CREATE FUNCTION twice(n integer) RETURNS bigint RETURN n
+CREATE FUNCTION twice(t text) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT t || twice.t || $1 $$
+CREATE FUNCTION twice(double precision) RETURNS double precision RETURN 2 * $1
+SELECT id, twice(id), twice(name), twice('5'), twice(price) FROM items
+SELECT twice(true)
+SELECT twice(1, 2)
+SELECT twice(id), count(*) FROM items GROUP BY id HAVING twice(count(*)::int) > 0
+SELECT twice(name) || '!', count(*) FROM items GROUP BY twice(name)
+SELECT twice(id) FROM items GROUP BY name
+SELECT twice(id) OVER () FROM items
+SELECT * FROM items, twice(id), definitions.twice(name) AS t
+CREATE FUNCTION label(name text, prefix text DEFAULT '#', suffix text = '') RETURNS text STRICT RETURN concat(prefix, name, suffix)
+SELECT label(name), label(name, suffix => '.'), label(suffix => '.', name => 'n', prefix => name) FROM items
+SELECT label(prefix => 'x')
+SELECT label('a', name => 'b')
+CREATE FUNCTION price_of(wanted text) RETURNS numeric LANGUAGE sql AS 'SELECT price FROM items WHERE name = wanted ORDER BY price DESC;'
+CREATE FUNCTION shadowed(id int) RETURNS bigint RETURN (SELECT count(*) FROM items WHERE id > shadowed.id)
+CREATE FUNCTION nested(t text) RETURNS numeric LANGUAGE sql BEGIN ATOMIC SELECT price_of(lower(t)) + 1; END
+SELECT id, price_of(name), shadowed(id), nested(name) FROM items
+SELECT name, nested(name), shadowed(count(*)::int) FROM items GROUP BY name
+SELECT price_of(name) + 1, count(*) FROM items GROUP BY price_of(name) HAVING price_of(name) > 0
+SELECT nested(name) FROM items GROUP BY id
+SELECT id FROM items i WHERE EXISTS (SELECT FROM same WHERE shadowed(i.id) > 2)
+UPDATE items SET price = twice(id) WHERE nested(name) > 4 RETURNING label(name), price
+CREATE FUNCTION wrong() RETURNS int RETURN true
+CREATE FUNCTION wrong() RETURNS int RETURN missing
+CREATE FUNCTION wrong(a int, a int) RETURNS int RETURN 1
+CREATE FUNCTION wrong(a int DEFAULT 1, b int) RETURNS int RETURN 1
+CREATE FUNCTION wrong() RETURNS int RETURN $1
+CREATE OR REPLACE FUNCTION twice(n integer) RETURNS integer RETURN n
+CREATE OR REPLACE FUNCTION twice(m integer) RETURNS bigint RETURN m
+CREATE VIEW doubled AS SELECT twice(id) AS id, twice(name) AS name FROM items
+CREATE OR REPLACE FUNCTION twice(n integer) RETURNS bigint RETURN n * 20
+ALTER FUNCTION twice(text) RENAME TO thrice
+ALTER TABLE items RENAME id TO number
+CREATE FUNCTION twice(t varchar) RETURNS text RETURN 'a better fit'
+SELECT *, thrice('a'), shadowed(2) FROM doubled
+CREATE TABLE "twice" (LIKE doubled)
+SELECT proname, pg_get_function_arguments(oid), pg_get_function_result(oid), proisstrict FROM pg_proc WHERE pronamespace = 'definitions'::regnamespace AND proname <> 'label'
+SELECT relname FROM pg_class WHERE relnamespace = 'definitions'::regnamespace
+DROP FUNCTION twice
+DROP FUNCTION twice(boolean)
+DROP FUNCTION IF EXISTS twice(boolean), missing
+DROP FUNCTION twice(n int4)
+DROP FUNCTION price_of
+ALTER TABLE items DROP number
+DROP FUNCTION thrice CASCADE
+TABLE doubled
+DROP FUNCTION nested, price_of
+DROP TABLE items CASCADE
+SELECT shadowed(1)
+SELECT routine_name FROM information_schema.routines WHERE routine_schema = 'definitions'
