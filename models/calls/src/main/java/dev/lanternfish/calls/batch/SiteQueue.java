@@ -158,6 +158,18 @@ public final class SiteQueue {
     stragglers.hurry(call);
   }
 
+  /**
+   * Whether the call is a straggler that its shard's new owner may ask about again. That uses up a
+   * hedge, which this node may have no permit left to send.
+   */
+  public boolean tryHedgeElsewhere(Call call) {
+    boolean granted = tally.hedgesLeft() > replacing && stragglers.due.remove(call);
+    if (granted) {
+      tally.useHedge();
+    }
+    return granted;
+  }
+
   /** The call has its result, or nobody wants it. */
   public void remove(Call call) {
     calls.move(call, Call.State.DONE);

@@ -34,8 +34,8 @@ final class Flight {
 
     abstract void answer(Result result, Frame.Source source);
 
-    /** It came without its text, which is needed after all. */
-    abstract void needText();
+    /** It must be asked again: with its text, or of another owner. */
+    abstract void giveBack();
   }
 
   private final Map<CallKey, Flight> table;
@@ -174,6 +174,21 @@ final class Flight {
       return isUnderWay();
     }
 
+    /**
+     * Its shard has another owner now. If it is due for a hedge, all its asks go back, so that they
+     * get one outcome, and the new owner's request takes the place of this one.
+     */
+    void handOverIfSlow() {
+      if (site.queue().tryHedgeElsewhere(this)) {
+        drop();
+        List.copyOf(waiters).forEach(Waiter::giveBack);
+        while (interests.isEmpty() && !carriers.isEmpty()) {
+          carriers.removeLast().release();
+        }
+        moveOn();
+      }
+    }
+
     void hurry() {
       site.queue().hurry(this);
     }
@@ -195,7 +210,7 @@ final class Flight {
         deliver(value, Frame.Source.SHARED);
       } else if (text == null) {
         drop();
-        waiters.forEach(Waiter::needText);
+        waiters.forEach(Waiter::giveBack);
         moveOn();
       } else {
         long now = loop.nanos();

@@ -88,9 +88,14 @@ final class InboundLane {
     }
   }
 
-  /** Gives the ask back, unless its request is at the gateway. */
+  /** Gives the ask back, unless its request is at the gateway and not yet worth hedging. */
   void recall(int askId) {
-    if (asks.get(askId) instanceof Ask ask && !ask.interest().isCommitted()) {
+    if (!(asks.get(askId) instanceof Ask ask)) {
+      return;
+    }
+    if (ask.interest().isCommitted()) {
+      ask.interest().handOverIfSlow();
+    } else {
       ask.leave();
       giveBack(askId, false);
     }
@@ -194,9 +199,9 @@ final class InboundLane {
     }
 
     @Override
-    void needText() {
+    void giveBack() {
       end();
-      giveBack(id, false);
+      InboundLane.this.giveBack(id, false);
     }
 
     void leave() {

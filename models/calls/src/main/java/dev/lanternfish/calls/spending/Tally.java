@@ -111,12 +111,15 @@ public final class Tally {
     switch (purpose) {
       case FIRST -> {}
       case RETRY -> retries++;
-      case HEDGE -> {
-        checkState(hedgesLeft() > 0, "a hedge was not granted");
-        hedges++;
-        hedgesDue = Math.max(0, hedgesDue - 1);
-      }
+      case HEDGE -> useHedge();
     }
+  }
+
+  /** Counts a hedge, whether this node sends it or another does, for which it is a first call. */
+  public void useHedge() {
+    checkState(hedgesLeft() > 0, "a hedge was not granted");
+    hedges++;
+    hedgesDue = Math.max(0, hedgesDue - 1);
   }
 
   void add(Bill bill) {
