@@ -50,3 +50,17 @@ stored. So the owner checks ranges, dates and lengths first, where a failure is 
 A JSON Schema library was the obvious checker. I wrote a small one for three reasons: the schema has to be walked anyway to
 make its strict form; answers are mended (`"12"` for 12), not just judged; and the check runs on the thread that serves
 everyone's calls, where a user's `pattern` or recursive `$ref` must not run at all.
+
+## Stating the shape only where it is needed
+
+Some gateways ignore `response_format`, so each typed question stated its shape in the prompt too. That raised the reference job's bill by 4.7%.
+
+| option | verdict |
+|---|---|
+| A shorter sentence | Saves a third of it at best. |
+| Leave it out until an answer is off the schema | On a gateway that ignores schemas, every request of the first second is bought twice, and a small query is all first second. |
+| An option | The default would be wrong for someone. |
+| **State it until one trial without it comes back as an object** | Only the schema names that object's key, so the reply is proof. A failed trial costs one request a worker, and waits for 256 answers. |
+
+A reply that is not an object ends the trust for good, and its row is asked again, since one model name can lead to several servers. Documents always keep their sketch: a server that only
+constrains the output never shows the model the schema, and their names and descriptions are the question.

@@ -57,8 +57,12 @@ public record Model(
     USER
   }
 
-  /** For a million tokens. */
-  public record Prices(double input, double cachedInput, double output) {}
+  /**
+   * For a million tokens.
+   *
+   * @param stated false if they are zero only because nobody gave any
+   */
+  public record Prices(double input, double cachedInput, double output, boolean stated) {}
 
   /**
    * The URL and output cap that a model had in store format 1, where they were part of each
@@ -87,7 +91,7 @@ public record Model(
         null,
         kind,
         remoteName,
-        new Prices(inputPrice, inputPrice, outputPrice),
+        new Prices(inputPrice, inputPrice, outputPrice, inputPrice + outputPrice > 0),
         temperature,
         NO_PARAMETERS,
         maxOutputTokens,

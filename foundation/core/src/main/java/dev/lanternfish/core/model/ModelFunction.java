@@ -135,6 +135,11 @@ public enum ModelFunction {
     return parameterTypes;
   }
 
+  /** Whether it asks about its text, so that a model could only invent an answer for a blank. */
+  public boolean skipsBlankText() {
+    return this != COMPLETE && this != EMBED;
+  }
+
   public Model.Kind modelKind() {
     return this == EMBED ? Model.Kind.EMBEDDING : Model.Kind.CHAT;
   }

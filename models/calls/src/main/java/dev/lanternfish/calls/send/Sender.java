@@ -189,7 +189,7 @@ public final class Sender {
       return Step.SKIP_SOURCE;
     }
     Model model = request.prompt().model();
-    if (account.isCostLimited() && model.inputPrice() == 0 && model.outputPrice() == 0) {
+    if (account.isCostLimited() && !model.prices().stated()) {
       source.fail(unpriced(model));
       return Step.SKIP_SOURCE;
     }

@@ -57,6 +57,7 @@ final class Run {
   @Nullable Throwable error;
   int answered;
   double seconds;
+  StatementContext context;
   ModelCaller caller;
   Ledgers.Open ledger;
   final List<CompletableFuture<Answer>> asks = new ArrayList<>();
@@ -88,7 +89,7 @@ final class Run {
     var settings =
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL, true, hedging, 16, budget, resumes, false);
-    var context =
+    context =
         new StatementContext(id, "coordinator", user, job, Instant.EPOCH, ZoneOffset.UTC, settings);
     model =
         new Model(
@@ -97,7 +98,7 @@ final class Run {
             fallback ? world.gateway("spare") : null,
             function.modelKind(),
             "quill",
-            new Model.Prices(price, price, price),
+            new Model.Prices(price, price, price, price > 0),
             0.0,
             Model.NO_PARAMETERS,
             maxOutputTokens,

@@ -41,6 +41,7 @@ final class Service {
     final List<String> texts;
     final int cap;
     final long at;
+    String instruction = "";
     long inputTokens;
     long outputTokens;
     int status = 200;
@@ -233,6 +234,7 @@ final class Service {
       JsonNode request = Json.read(post.body(), JsonNode.class);
       var arrival =
           new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
+      arrival.instruction = request.at("/messages/0/content").asText();
       arrivals.add(arrival);
       arrival.status = statusOf(arrival);
       byte[] body =

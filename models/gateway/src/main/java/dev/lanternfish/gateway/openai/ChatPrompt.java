@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.openai;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
@@ -8,6 +9,7 @@ import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Usage;
 import java.io.IOException;
 import java.util.List;
@@ -34,6 +36,7 @@ final class ChatPrompt implements Prompt {
   private final ChatAnswers answers;
   private Wording.Schema schema;
   private Wording single;
+  private @Nullable Wording terse;
   private @Nullable Wording packed;
 
   ChatPrompt(Model model, Question question, AnswerShape.Written shape, Dialect dialect) {
@@ -47,6 +50,7 @@ final class ChatPrompt implements Prompt {
             ? Wording.Schema.EXACT
             : Wording.Schema.NONE;
     single = Wording.single(question.instruction(), shape, schema);
+    terse = single.terse(question.instruction(), shape);
   }
 
   @Override
@@ -110,15 +114,19 @@ final class ChatPrompt implements Prompt {
     for (byte[] text : texts) {
       textBytes += text.length;
     }
-    byte[] body = Bodies.request(model, json -> write(json, texts, cap));
+    Wording wording =
+        texts.size() == 1 && terse != null && dialect.schemaTrust.omitsShape()
+            ? terse
+            : wording(texts.size());
+    byte[] body = Bodies.request(model, json -> write(json, wording, texts, cap));
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
         new Post("chat/completions", body, replyBytes),
-        new Sent(texts.size(), cap, inputTokens(texts.size(), textBytes)));
+        new Sent(wording, texts.size(), cap, inputTokens(texts.size(), textBytes)));
   }
 
-  private void write(JsonGenerator json, List<byte[]> texts, int cap) throws IOException {
-    Wording wording = wording(texts.size());
+  private void write(JsonGenerator json, Wording wording, List<byte[]> texts, int cap)
+      throws IOException {
     if (model.temperature() != null) {
       json.writeNumberField("temperature", model.temperature());
     }
@@ -171,6 +179,7 @@ final class ChatPrompt implements Prompt {
         && Objects.equals(wording(rows).format(), refused.format())) {
       schema = schema == Wording.Schema.EXACT ? Wording.Schema.PLAIN : Wording.Schema.NONE;
       single = Wording.single(question.instruction(), shape, schema);
+      terse = single.terse(question.instruction(), shape);
       packed = null;
     }
   }
@@ -181,14 +190,16 @@ final class ChatPrompt implements Prompt {
     private final int cap;
     private final long inputTokens;
     private final Wording wording;
+    private final boolean shapeOmitted;
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(int rows, int cap, long inputTokens) {
+    Sent(Wording wording, int rows, int cap, long inputTokens) {
       this.rows = rows;
       this.cap = cap;
       this.inputTokens = inputTokens;
-      wording = wording(rows);
+      this.wording = wording;
+      shapeOmitted = wording.equals(terse);
     }
 
     @Override
@@ -202,7 +213,32 @@ final class ChatPrompt implements Prompt {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
       }
-      return answers.read(completion, rows);
+      Outcome outcome = answers.read(completion, rows);
+      boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
+      return tellsOfSchema && outcome instanceof Outcome.Answered answered
+          ? judgeSchema(answered, completion.content().stripLeading())
+          : outcome;
+    }
+
+    /** A row never fails because its request left the shape out. */
+    private Outcome judgeSchema(Outcome.Answered answered, String content) {
+      SchemaTrust trust = dialect.schemaTrust;
+      boolean object = content.startsWith("{");
+      if (!(answered.results().getFirst() instanceof Result.Failure failure)) {
+        if (object) {
+          trust.obeyed(shapeOmitted);
+        } else {
+          trust.ignored();
+        }
+        return answered;
+      }
+      boolean misshapen =
+          failure.reason() == Reason.OFF_SCHEMA || failure.reason() == Reason.CUT_OFF;
+      if (!shapeOmitted || !misshapen || content.isEmpty() || (object && trust.isProven())) {
+        return answered;
+      }
+      trust.ignored();
+      return new Outcome.Reworded(answered.usage());
     }
 
     private Outcome refused(Refusal refusal) {

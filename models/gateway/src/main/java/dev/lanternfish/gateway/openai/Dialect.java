@@ -1,6 +1,6 @@
 package dev.lanternfish.gateway.openai;
 
-/** What one model's replies have shown about it. Each fact only ever turns true. */
+/** What one model's replies have shown about it. Each flag only ever turns true. */
 final class Dialect {
   /** It refuses {@code max_tokens}. Ollama ignores the newer name, so that is not tried first. */
   boolean wantsMaxCompletionTokens;
@@ -9,4 +9,6 @@ final class Dialect {
   boolean reasons;
 
   boolean refusesBase64;
+
+  final SchemaTrust schemaTrust = new SchemaTrust();
 }

@@ -54,6 +54,18 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
             format("answer", Schemas.object(Map.of("answer", schema)), sent));
   }
 
+  /**
+   * The same question with its shape in the schema alone, or null if a reply could not show that
+   * the schema was obeyed, or the model needs to see it.
+   */
+  @Nullable Wording terse(String instruction, AnswerShape.Written shape) {
+    boolean simple =
+        shape instanceof AnswerShape.Label
+            || shape instanceof AnswerShape.YesNo
+            || shape instanceof AnswerShape.Score;
+    return simple && format != null ? of(instruction, format) : null;
+  }
+
   static Wording packed(String instruction, AnswerShape.Written shape, Schema sent) {
     ObjectNode row =
         Schemas.object(ImmutableMap.of("id", Schemas.ofType("string"), "answer", shape.schema()));

@@ -10,6 +10,8 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.proxy.ProxyCache;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceUtf8;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.RunLengthEncodedBlock;
@@ -84,11 +86,15 @@ final class Question {
         complete &= values[i] != null;
       }
       previous = values;
-      if (complete) {
+      if (complete && !(site.function().skipsBlankText() && isBlank(values[0]))) {
         byRow.set(positions[row], Arrays.asList(values));
       }
     }
     return byRow;
+  }
+
+  private static boolean isBlank(@Nullable Object text) {
+    return text instanceof Slice bytes && SliceUtf8.leftTrim(bytes).length() == 0;
   }
 
   private @Nullable Object read(int argument, Block block, int position) {

@@ -82,11 +82,13 @@ final class ModelOptions {
   }
 
   private static Model.Prices prices(Options given) {
-    double input = given.optional("input_price", Quantities::amount).orElse(0.0);
+    Optional<Double> input = given.optional("input_price", Quantities::amount);
+    Optional<Double> output = given.optional("output_price", Quantities::amount);
     return new Model.Prices(
-        input,
-        given.optional("cached_input_price", Quantities::amount).orElse(input),
-        given.optional("output_price", Quantities::amount).orElse(0.0));
+        input.orElse(0.0),
+        given.optional("cached_input_price", Quantities::amount).or(() -> input).orElse(0.0),
+        output.orElse(0.0),
+        input.isPresent() || output.isPresent());
   }
 
   private static <E extends Enum<E>> E constant(Options given, String name, E otherwise) {
