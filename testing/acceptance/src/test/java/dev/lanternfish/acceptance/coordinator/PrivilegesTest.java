@@ -40,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** What each statement needs, and what happens to those who lose it. */
-@Timeout(180)
+// A read from a socket ignores the interrupt with which a timeout would otherwise end a test.
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PrivilegesTest {
   @AutoClose private static final TestCluster cluster = SqlAssertions.clusterWithNumbers(1000);
 
@@ -137,7 +138,8 @@ class PrivilegesTest {
 
   private static void tryOut(Sql session, String sql) throws Exception {
     var copies = session.connection().unwrap(PGConnection.class).getCopyAPI();
-    session.run("BEGIN");
+    // A statement that is wrongly let through may wait for ever, as WAIT FOR JOB can.
+    session.run("BEGIN; SET LOCAL statement_timeout = '60s'");
     try {
       if (sql.endsWith("STDIN")) {
         copies.copyIn(sql, new StringReader("5\n"));
