@@ -8,6 +8,7 @@ import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.calls.spending.Ledgers;
+import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
@@ -134,6 +135,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
         ledger.settle().join();
       }
     };
+  }
+
+  @Override
+  public Pace pace(String statementId) {
+    return path.ledgers.pace(statementId);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.lanternfish.calls;
 
 import dev.lanternfish.calls.spending.DailySpending;
+import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
@@ -17,6 +18,11 @@ public interface ModelCalls {
    * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
    */
   StatementCalls open(StatementContext statement, long maxHedgesPerSite);
+
+  /** Of a statement that this coordinator has opened. */
+  default Pace pace(String statementId) {
+    return Pace.NO_CALLS;
+  }
 
   /** Has the statements that are opened from now on report there, and keep within its limits. */
   void reportTo(DailySpending daily);

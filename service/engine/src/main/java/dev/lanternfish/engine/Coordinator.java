@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.access.Logins;
 import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.DailyLimits;
+import dev.lanternfish.engine.activity.SpendingMeters;
 import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.catalog.Bootstrap;
@@ -15,6 +16,7 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.DroppedRelation;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Schedules;
@@ -58,11 +60,14 @@ public final class Coordinator implements Backend, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration LIMIT_INTERVAL = Duration.ofMillis(200);
   private static final Duration REVOCATION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
   private final Services services;
   private final Jobs jobs;
+  private final JobMeters jobMeters;
+  private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
   private final Logins logins;
   private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
@@ -97,6 +102,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             limits);
     calls.reportTo(limits);
     jobs = new Jobs(services);
+    jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
   }
 
@@ -141,6 +147,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
     tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::flush));
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
+    tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
+    tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
     tasks.add(new Periodic("clean-up", CLEANING_INTERVAL, this::cleanUp));
   }
 
@@ -205,6 +213,12 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   Sessions sessions() {
     return sessions;
+  }
+
+  private void updateMetrics() {
+    var catalog = new Draft(services.catalog().cached());
+    jobMeters.count(catalog);
+    spendingMeters.count(catalog);
   }
 
   private void tidyRecords() {

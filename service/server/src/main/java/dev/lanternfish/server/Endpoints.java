@@ -2,21 +2,26 @@ package dev.lanternfish.server;
 
 import dev.lanternfish.server.http.Request;
 import dev.lanternfish.server.http.Response;
-import java.util.function.BooleanSupplier;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What a node serves on its HTTP port. Metrics and health checks need no login. */
 final class Endpoints implements Function<Request, Response> {
   private final NodeMetrics metrics;
-  private volatile BooleanSupplier ready = () -> false;
+  private volatile Supplier<Optional<String>> obstacle = () -> Optional.of("it is starting");
   private volatile Function<Request, Response> console = _ -> Response.NOT_FOUND;
 
   Endpoints(NodeMetrics metrics) {
     this.metrics = metrics;
+    Gauge.builder("lanternfish.ready", () -> obstacle.get().isEmpty() ? 1 : 0)
+        .register(Metrics.globalRegistry);
   }
 
-  void readyWhile(BooleanSupplier condition) {
-    ready = condition;
+  void readyUnless(Supplier<Optional<String>> reason) {
+    obstacle = reason;
   }
 
   void serveConsole(Function<Request, Response> handler) {
@@ -29,7 +34,10 @@ final class Endpoints implements Function<Request, Response> {
       case "/metrics" -> metrics.scrape();
       case "/health" -> Response.text(200, "alive\n");
       case "/ready" ->
-          ready.getAsBoolean() ? Response.text(200, "ready\n") : Response.text(503, "not ready\n");
+          obstacle
+              .get()
+              .map(why -> Response.text(503, "not ready: " + why + "\n"))
+              .orElseGet(() -> Response.text(200, "ready\n"));
       default -> console.apply(request);
     };
   }

@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -156,10 +157,7 @@ public final class Node implements AutoCloseable {
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
-    endpoints.readyWhile(
-        () ->
-            cluster.membership().member(config.name()).isPresent()
-                && !cluster.membership().isCutOff());
+    endpoints.readyUnless(own(new Readiness(cluster.membership(), catalog, tls))::obstacle);
     LOG.info(
         "{} serves nodes on port {} and HTTP on {}{}",
         config.name(),
@@ -175,7 +173,7 @@ public final class Node implements AutoCloseable {
   /** A worker first finishes the work that it has. A coordinator leaves its jobs to the others. */
   @Override
   public void close() {
-    endpoints.readyWhile(() -> false);
+    endpoints.readyUnless(() -> Optional.of("it is stopping"));
     if (self().role() == Member.Role.WORKER) {
       LOG.info("Draining");
       CompletableFuture.allOf(cluster.drain(), tasks.drain())

@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells that a store has stopped answering, long before a request to it times out. */
 public final class WatchedStore implements ObjectStore {
+  private static final Counter ANSWERED =
+      Metrics.counter("lanternfish.store.requests", "outcome", "answered");
+  private static final Counter FAILED =
+      Metrics.counter("lanternfish.store.requests", "outcome", "failed");
+
   private static final class Wait implements AutoCloseable {
     final long startNanos = System.nanoTime();
     final Set<Wait> open;
@@ -45,7 +52,11 @@ public final class WatchedStore implements ObjectStore {
     try (Wait _ = new Wait(waits)) {
       T answer = request.get();
       answeredNanos = System.nanoTime();
+      ANSWERED.increment();
       return answer;
+    } catch (StoreException e) {
+      FAILED.increment();
+      throw e;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.core.model.Gateway;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -179,7 +180,7 @@ final class Monitor {
         evidence.failedInARow(),
         lastFailure,
         check,
-        waiting && trouble == null,
+        waiting && trouble == null ? sender.pace() : Pace.NO_CALLS,
         trouble);
   }
 }

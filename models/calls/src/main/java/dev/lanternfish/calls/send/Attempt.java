@@ -25,7 +25,9 @@ final class Attempt implements Exchange.Listener, Request.Handle {
     long nanos();
 
     /** Says whether the outcome is a limiter's, so that the cluster should slow down. */
-    boolean replied(Outcome outcome, long sentAt, long now);
+    boolean replied(int status, Outcome outcome, long sentAt, long now);
+
+    void unanswered();
 
     void ended();
   }
@@ -106,7 +108,7 @@ final class Attempt implements Exchange.Listener, Request.Handle {
     Outcome outcome = decoder.decode(reply);
     long now = observer.nanos();
     Usage usage = outcome.usage();
-    if (observer.replied(outcome, sentAt, now)) {
+    if (observer.replied(reply.status(), outcome, sentAt, now)) {
       permit.refused();
     } else if (usage.reported()) {
       Quota.TokenCounting rule = model().gateway().quota().tokenCounting();
@@ -118,12 +120,14 @@ final class Attempt implements Exchange.Listener, Request.Handle {
 
   @Override
   public void failed(String cause) {
+    observer.unanswered();
     end(request.load().unread(model()));
     request.ended(new Outcome.Transient(cause), observer.nanos());
   }
 
   @Override
   public void lost(String cause) {
+    observer.unanswered();
     end(request.load().unread(model()));
     request.lost(cause, observer.nanos());
   }

@@ -5,6 +5,8 @@ import dev.lanternfish.gateway.provider.Usage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +22,15 @@ final class GatewayMeters {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
+  /**
+   * These exist from the start, since Prometheus sees no increase in a counter that is born at 1.
+   */
+  private static final int[] USUAL_STATUSES = {200, 400, 401, 403, 404, 429, 500, 502, 503, 504};
+
+  private final String gateway;
   private final AtomicLong inFlight;
+  private final IntObjectMap<Counter> replies = new IntObjectHashMap<>();
+  private final Counter unanswered;
   private final List<Counter> requests;
   private final Counter throttled;
   private final Counter inputTokens;
@@ -29,7 +39,10 @@ final class GatewayMeters {
 
   /** {@code inFlight} is the node's count over all gateways. */
   GatewayMeters(String gateway, AtomicLong inFlight) {
+    this.gateway = gateway;
     this.inFlight = inFlight;
+    Arrays.stream(USUAL_STATUSES).forEach(status -> replies(status).increment(0));
+    unanswered = counter("replies", gateway, "status", "none");
     requests =
         Arrays.stream(Tally.Purpose.values())
             .map(purpose -> purpose.name().toLowerCase(Locale.ROOT))
@@ -52,6 +65,19 @@ final class GatewayMeters {
   void sent(Tally.Purpose purpose) {
     inFlight.incrementAndGet();
     requests.get(purpose.ordinal()).increment();
+  }
+
+  void replied(int status) {
+    replies(status).increment();
+  }
+
+  void unanswered() {
+    unanswered.increment();
+  }
+
+  private Counter replies(int status) {
+    return replies.computeIfAbsent(
+        status, code -> counter("replies", gateway, "status", code.toString()));
   }
 
   void answered(long nanos, Usage usage) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.Pace;
 import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Permits;
@@ -60,6 +61,7 @@ public final class Sender {
   private long answeredAt = LONG_AGO;
   private long latestAnsweredSentAt = LONG_AGO;
   private boolean pumpScheduled;
+  private boolean lacksPermits;
   private boolean ticking;
 
   Sender(
@@ -112,6 +114,11 @@ public final class Sender {
     return lastSentAt - slotFreedAt < RECENTLY && transmitter.abortsFreeSlots();
   }
 
+  /** Of a source that has requests queued or open. */
+  public Pace pace() {
+    return lacksPermits ? Pace.QUOTA : Pace.REPLIES;
+  }
+
   boolean isIdle() {
     return sources.isEmpty();
   }
@@ -158,6 +165,7 @@ public final class Sender {
 
   private void pump() {
     int unflushed = 0;
+    lacksPermits = false;
     while (queue.peek() instanceof Source source) {
       Step step = serve(source);
       if (step == Step.WAIT) {
@@ -207,6 +215,7 @@ public final class Sender {
     long tokens = request.load().weight(quota.tokenCounting());
     Permits.Permit permit = permits.tryAcquire(tokens);
     if (permit == null) {
+      lacksPermits = true;
       pumpIn(Math.max(SHORTEST_SLEEP, permits.nanosUntilRetry(tokens)));
       permits.onFreeSlot(() -> loop.execute(this::slotFreed));
       return Step.WAIT;
@@ -250,7 +259,8 @@ public final class Sender {
 
     /** A 503 among answers is a limiter's. In an outage, slowing down would only delay recovery. */
     @Override
-    public boolean replied(Outcome outcome, long sentAt, long now) {
+    public boolean replied(int status, Outcome outcome, long sentAt, long now) {
+      meters.replied(status);
       if (outcome instanceof Outcome.Answered) {
         answeredAt = now;
         if (sentAt > latestAnsweredSentAt) {
@@ -269,6 +279,11 @@ public final class Sender {
         meters.throttled();
       }
       return limited;
+    }
+
+    @Override
+    public void unanswered() {
+      meters.unanswered();
     }
 
     @Override

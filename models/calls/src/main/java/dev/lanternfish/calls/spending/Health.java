@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param replies those so far in which the model took the question, with or without a value
  * @param failedRows how many so far; each waits until the ledger has heard of it
  * @param failedInARow the failed rows that were asked after the last one that got a value
- * @param busy whether it has requests queued or open, and no trouble
+ * @param pace counts only while it has no trouble
  */
 public record Health(
     long answers,
@@ -18,18 +18,23 @@ public record Health(
     long failedInARow,
     String lastFailure,
     Check check,
-    boolean busy,
+    Pace pace,
     @Nullable Trouble trouble) {
-  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, false, null);
+  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, Pace.NO_CALLS, null);
+
+  /** Whether it has requests queued or open, and no trouble. */
+  boolean busy() {
+    return pace != Pace.NO_CALLS;
+  }
 
   /** Whether the ledger's verdict may depend on it, so that its owner must keep reporting. */
   boolean isPending() {
-    return busy || trouble != null || failedInARow > 0;
+    return busy() || trouble != null || failedInARow > 0;
   }
 
   /** Only its counts still matter. */
   public Health retired() {
-    return new Health(answers, replies, failedRows, 0, "", Check.NONE, false, null);
+    return new Health(answers, replies, failedRows, 0, "", Check.NONE, Pace.NO_CALLS, null);
   }
 
   /** The test of a question whose rows all fail. One that passes counts as an answer. */

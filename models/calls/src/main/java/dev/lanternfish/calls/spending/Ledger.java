@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.CallStats;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -133,6 +134,15 @@ final class Ledger {
         (id, book) ->
             book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
     return stats;
+  }
+
+  Pace pace(long now) {
+    return sites.values().stream()
+        .flatMap(book -> book.shares.entrySet().stream())
+        .filter(share -> now - requireNonNull(heard.get(share.getKey().account())).at() < SILENCE)
+        .map(share -> share.getValue().health().pace())
+        .max(Comparator.naturalOrder())
+        .orElse(Pace.NO_CALLS);
   }
 
   Optional<String> waitingFor() {

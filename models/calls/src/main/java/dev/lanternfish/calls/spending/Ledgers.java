@@ -48,6 +48,12 @@ public final class Ledgers {
     return new Open(statement.id(), ledger);
   }
 
+  public synchronized Pace pace(String statement) {
+    return open.get(statement) instanceof Ledger ledger
+        ? ledger.pace(clock.getAsLong())
+        : Pace.NO_CALLS;
+  }
+
   private synchronized Reports.Grants grant(String worker, Reports batch) {
     long now = clock.getAsLong();
     int workers = membership.activeWorkers().size();

@@ -71,6 +71,9 @@ public final class Activities {
     coordinators.answer(LIST, this::listLocal);
     coordinators.answer(CANCEL, this::cancelLocal);
     Metrics.gaugeCollectionSize("lanternfish.statements.running", List.of(), running.keySet());
+    // Prometheus sees no increase in a counter that is born at 1.
+    Stream.of("finished", "failed", "cancelled")
+        .forEach(state -> Metrics.counter("lanternfish.statements", "state", state));
   }
 
   /** Starts to follow a statement. One that was not begun can still be ended, with no record. */

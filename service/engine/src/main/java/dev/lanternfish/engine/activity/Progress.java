@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.activity;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.model.Answer;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param failedRows the answers that became NULL, by reason
  * @param activeSeconds how long a job has been advancing, which leaves out its pauses
  * @param waitingFor why it is not advancing
+ * @param timeSpent a job's seconds, by what held it back
  */
 public record Progress(
     double fraction,
@@ -29,13 +31,40 @@ public record Progress(
     CallStats calls,
     Map<Answer.Reason, Long> failedRows,
     double activeSeconds,
-    @Nullable String waitingFor) {
+    @Nullable String waitingFor,
+    Map<String, Double> timeSpent) {
   private static final double LEAST_TELLING_FRACTION = 0.01;
 
   public static final Progress NONE = new Progress(0, 0, 0, CallStats.ZERO, Map.of(), 0, null);
 
+  /** What format 1 stored has no times. */
+  public Progress {
+    timeSpent = requireNonNullElse(timeSpent, Map.of());
+  }
+
+  public Progress(
+      double fraction,
+      long rowsDone,
+      long estimatedCalls,
+      CallStats calls,
+      Map<Answer.Reason, Long> failedRows,
+      double activeSeconds,
+      @Nullable String waitingFor) {
+    this(
+        fraction, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, Map.of());
+  }
+
+  public Progress withTimeSpent(Map<String, Double> seconds) {
+    return new Progress(
+        fraction, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, seconds);
+  }
+
+  public double totalSeconds() {
+    return timeSpent.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
   public Progress completed(long rows) {
-    return new Progress(1, rows, estimatedCalls, calls, failedRows, activeSeconds, null);
+    return new Progress(1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent);
   }
 
   /**

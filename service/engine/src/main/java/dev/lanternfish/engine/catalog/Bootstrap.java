@@ -23,10 +23,10 @@ public final class Bootstrap {
 
   /**
    * @param secret known to every coordinator and to no client
-   * @param derivedSalt names the administrator's verifier, if that is of a password derived from a
-   *     cluster secret
+   * @param derivedPassword names the administrator's verifier, if that is of a password derived
+   *     from a cluster secret
    */
-  record Installation(int format, String secret, @Nullable String derivedSalt) {}
+  record Installation(int format, String secret, @Nullable String derivedPassword) {}
 
   private Bootstrap() {}
 
@@ -75,7 +75,7 @@ public final class Bootstrap {
             return;
           }
           ScramVerifier password = role.password();
-          if (password.salt().equals(was.derivedSalt())
+          if (mark(store, password).equals(was.derivedPassword())
               && derived.stream().noneMatch(password::matches)) {
             password = ScramVerifier.of(replacement);
             catalog.put(
@@ -83,13 +83,20 @@ public final class Bootstrap {
                 ADMINISTRATOR,
                 role.withAttributes(role.login(), role.superuser(), password));
           }
-          if (!password.salt().equals(was.derivedSalt())
+          if (!mark(store, password).equals(was.derivedPassword())
               && derived.stream().anyMatch(password::matches)) {
             catalog.put(
-                INSTALLATION, NAME, new Installation(was.format(), was.secret(), password.salt()));
+                INSTALLATION,
+                NAME,
+                new Installation(was.format(), was.secret(), mark(store, password)));
           }
         };
     store.commit(retire::changeOf);
+  }
+
+  /** It names the store too, since a restored one keeps the backup's passwords. */
+  private static String mark(Catalog store, ScramVerifier password) {
+    return store.identity().id() + " " + password.salt();
   }
 
   public static String secret(Draft catalog) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -9,6 +11,7 @@ import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;
@@ -18,6 +21,7 @@ import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -33,6 +37,9 @@ final class JobRun {
   /** How often it may start over in a row for a reason that may be the job's own. */
   private static final int MAX_SETBACKS = 20;
 
+  /** How often the time of a job that does not advance is worth a commit. */
+  private static final double IDLE_SAVE_SECONDS = 60;
+
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private final Services services;
@@ -41,12 +48,14 @@ final class JobRun {
   private final JobFiles files;
   private final TargetRaces races;
   private final Activity activity;
+  private final JobClock clock;
   private final Thread thread;
 
   JobRun(Services services, JobEntry job, JobDefinition definition, BooleanSupplier fresh) {
     this.services = services;
     this.job = job;
     this.definition = definition;
+    clock = new JobClock(job.progress().timeSpent());
     files = new JobFiles(services, job);
     races = new TargetRaces(services.catalog(), job);
     activity =
@@ -61,7 +70,17 @@ final class JobRun {
   }
 
   Progress progress() {
-    return activity.progress();
+    Progress now = activity.progress();
+    return now.withTimeSpent(
+        clock.advance(JobClock.Cause.of(now.waitingFor(), services.calls().pace(job.queryId()))));
+  }
+
+  Set<String> gateways() {
+    var catalog = new Draft(services.catalog().cached());
+    return activity.sites().stream()
+        .flatMap(site -> catalog.get(Keyspace.MODELS, site.model()).stream())
+        .map(model -> model.resolve(catalog).gateway().name())
+        .collect(toSet());
   }
 
   boolean isAlive() {
@@ -78,6 +97,10 @@ final class JobRun {
 
   /** Saves this run's figures, unless the job has committed or its name is now another's. */
   void saveProgress(Draft catalog) {
+    saveProgress(catalog, IDLE_SAVE_SECONDS);
+  }
+
+  private void saveProgress(Draft catalog, double leastSeconds) {
     Progress progress = progress();
     catalog
         .get(JobEntry.KEYSPACE, job.name())
@@ -86,7 +109,8 @@ final class JobRun {
         .filter(
             now ->
                 now.progress().calls().calls() < progress.calls().calls()
-                    || now.progress().fraction() < progress.fraction())
+                    || now.progress().fraction() < progress.fraction()
+                    || now.progress().totalSeconds() + leastSeconds < progress.totalSeconds())
         .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.withProgress(progress)));
   }
 
@@ -171,7 +195,7 @@ final class JobRun {
     LOG.info("Job {} ({}) stopped with {}", job.name(), job.queryId(), error.state().code());
     Edit outcome =
         catalog -> {
-          saveProgress(catalog);
+          saveProgress(catalog, 0);
           catalog.apply(latest -> Claim.release(job.name(), latest));
           if (!again) {
             held(catalog)

@@ -129,7 +129,7 @@ public final class Jobs {
 
   /** Saves the figures of the running jobs, for the coordinator that may have to take them over. */
   public void saveProgress() {
-    List<JobRun> alive = runs.values().stream().filter(JobRun::isAlive).toList();
+    List<JobRun> alive = liveRuns();
     if (!alive.isEmpty()) {
       Edit save = catalog -> alive.forEach(run -> run.saveProgress(catalog));
       services.catalog().commit(save::changeOf);
@@ -246,6 +246,10 @@ public final class Jobs {
                 takeovers.refused(holder);
               }
             });
+  }
+
+  List<JobRun> liveRuns() {
+    return runs.values().stream().filter(JobRun::isAlive).toList();
   }
 
   private JobEntry[] claims() {

@@ -36,6 +36,8 @@ final class SystemTables {
     }
   }
 
+  private record JobTime(JobEntry job, String cause, double seconds) {}
+
   private record Node(Member member, boolean keeper, Load load) {}
 
   private record Usage(UsageEntry entry, String model, CallStats stats) {}
@@ -43,7 +45,8 @@ final class SystemTables {
   private SystemTables() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(queries(), plans(), callSites(), jobs(), schedules(), nodes(), usage());
+    return List.of(
+        queries(), plans(), callSites(), jobs(), jobTime(), schedules(), nodes(), usage());
   }
 
   private static List<QueryInfo> queries(Scope scope, boolean withPlans) {
@@ -92,6 +95,25 @@ final class SystemTables {
         .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
         .number("active_seconds", job -> job.entry().progress().activeSeconds())
         .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null));
+  }
+
+  private static BuiltInTable<JobTime> jobTime() {
+    return BuiltInTable.inSystem("job_time", SystemTables::jobTime)
+        .text("name", time -> time.job().name())
+        .text("query_id", time -> time.job().queryId())
+        .text("cause", JobTime::cause)
+        .number("seconds", JobTime::seconds)
+        .number("share", time -> time.seconds() / time.job().progress().totalSeconds());
+  }
+
+  private static List<JobTime> jobTime(Scope scope) {
+    List<JobTime> rows = new ArrayList<>();
+    for (JobEntry job : Jobs.list(scope)) {
+      job.progress()
+          .timeSpent()
+          .forEach((cause, seconds) -> rows.add(new JobTime(job, cause, seconds)));
+    }
+    return rows;
   }
 
   private static BuiltInTable<Schedule> schedules() {

@@ -25,6 +25,7 @@ import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Storage;
 import io.trino.spi.Page;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -117,7 +118,10 @@ public final class ScriptedCoordinator implements AutoCloseable {
         Proxy.newProxyInstance(
             ModelCalls.class.getClassLoader(),
             new Class<?>[] {ModelCalls.class},
-            (_, method, _) -> Defaults.defaultValue(method.getReturnType()));
+            (proxy, method, arguments) ->
+                method.isDefault()
+                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                    : Defaults.defaultValue(method.getReturnType()));
   }
 
   /** Runs a statement that needs no plan of its own. */

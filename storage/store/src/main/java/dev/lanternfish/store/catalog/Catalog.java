@@ -80,6 +80,13 @@ public final class Catalog {
     return reader.catchUp();
   }
 
+  /** Throws unless the store answers, and still holds a catalog. Costs one read. */
+  public void checkStore() {
+    if (Head.read(store).isEmpty()) {
+      throw StoreException.missing(store.uri(Head.KEY));
+    }
+  }
+
   /** The newest version that this process has seen, without asking the store. */
   public CatalogSnapshot cached() {
     return reader.cached();

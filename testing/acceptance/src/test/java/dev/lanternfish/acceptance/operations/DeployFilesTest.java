@@ -22,14 +22,21 @@ class DeployFilesTest {
   @ValueSource(strings = {"deploy/lanternfish@.service", "deploy/kubernetes.yaml"})
   void aNodeHasEveryOptionThatItIsGiven(String file) throws IOException {
     var node = Main.commandLine(new Main()).getSubcommands().get("node").getCommandSpec();
-    var options = Pattern.compile("--[a-z][a-z0-9-]+").matcher(Files.readString(HOME.resolve(file)));
-    assertThat(options.results().map(MatchResult::group)).isNotEmpty().isSubsetOf(node.optionsMap().keySet());
+    var options =
+        Pattern.compile("--[a-z][a-z0-9-]+").matcher(Files.readString(HOME.resolve(file)));
+    assertThat(options.results().map(MatchResult::group))
+        .isNotEmpty()
+        .isSubsetOf(node.optionsMap().keySet());
   }
 
   @Test
   void theWorkflowPassesActionlint() throws Exception {
     Process lint =
-        new ProcessBuilder(TestCluster.tool("deploy", "actionlint").toString(), "-shellcheck=", "-pyflakes=", HOME.resolve(".github/workflows/ci.yml").toString())
+        new ProcessBuilder(
+                TestCluster.tool("deploy", "actionlint").toString(),
+                "-shellcheck=",
+                "-pyflakes=",
+                HOME.resolve(".github/workflows/ci.yml").toString())
             .redirectErrorStream(true)
             .start();
     assertThat(new String(lint.getInputStream().readAllBytes(), UTF_8)).isEmpty();

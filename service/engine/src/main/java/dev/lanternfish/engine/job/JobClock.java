@@ -1,0 +1,61 @@
+package dev.lanternfish.engine.job;
+
+import dev.lanternfish.calls.spending.Pace;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where a job's time has gone, by sampling what holds it back. Thread-safe. */
+final class JobClock {
+  enum Cause {
+    QUOTA(null),
+    REPLIES(null),
+    SQL(null),
+    GATEWAY(null),
+    STORE("the store"),
+    WORKERS("a worker"),
+    MEMORY("memory"),
+    OTHER_WRITERS("other writers");
+
+    /** How a reason for waiting begins. */
+    private final @Nullable String wait;
+
+    Cause(@Nullable String wait) {
+      this.wait = wait;
+    }
+
+    static Cause of(@Nullable String waitingFor, Pace pace) {
+      if (waitingFor != null) {
+        return Arrays.stream(values())
+            .filter(cause -> cause.wait != null && waitingFor.startsWith(cause.wait))
+            .findFirst()
+            .orElse(GATEWAY);
+      }
+      return switch (pace) {
+        case QUOTA -> QUOTA;
+        case REPLIES -> REPLIES;
+        case NO_CALLS -> SQL;
+      };
+    }
+  }
+
+  private final Map<String, Double> seconds;
+  private long sampledNanos = System.nanoTime();
+
+  JobClock(Map<String, Double> earlierRuns) {
+    seconds = new TreeMap<>(earlierRuns);
+  }
+
+  /** Gives the time since the last sample to this cause, and returns the totals. */
+  synchronized Map<String, Double> advance(Cause cause) {
+    long now = System.nanoTime();
+    seconds.merge(
+        cause.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+        (now - sampledNanos) / 1e9,
+        Double::sum);
+    sampledNanos = now;
+    return Map.copyOf(seconds);
+  }
+}

@@ -1,0 +1,2 @@
+/** What a coordinator tells Prometheus. */
+package dev.lanternfish.engine.metrics;
