@@ -22,6 +22,7 @@
     <module>foundation/net</module>
     <module>models/fake-model</module>
     <module>distribution/cluster</module>
+    <module>testing/fake-cluster</module>
     <module>models/gateway</module>
     <module>models/calls</module>
     <module>distribution/scheduler</module>

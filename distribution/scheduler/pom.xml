@@ -26,5 +26,11 @@
       <artifactId>lanternfish-calls</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.lanternfish</groupId>
+      <artifactId>lanternfish-fake-cluster</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

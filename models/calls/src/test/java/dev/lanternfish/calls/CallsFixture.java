@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.model.Answer;
@@ -15,6 +16,7 @@ import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.fakecluster.FakeCluster;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.FakeModelClient;
@@ -45,7 +47,14 @@ abstract class CallsFixture {
 
   final FakeModel service = FakeModel.start(Map.of("median", "2ms", "tail_share", 0, "quota", 0));
   final FakeModelClient gateway = service.client();
-  final FakeControlPlane control = new FakeControlPlane();
+  final CountedPermits permits = new CountedPermits();
+  final FakeCluster control =
+      new FakeCluster() {
+        @Override
+        protected Permits permits(Member owner, String gateway) {
+          return permits;
+        }
+      };
   final FaultyStore store = new FaultyStore();
   final List<Node> workers = new ArrayList<>();
   private final Transport transport = new Transport("test", 2);
@@ -66,7 +75,7 @@ abstract class CallsFixture {
   void stopNodes() {
     try {
       statements.forEach(Statement::finish);
-      await().untilAsserted(() -> assertThat(control.unfinishedPermits).hasValue(0));
+      await().untilAsserted(() -> assertThat(permits.unfinished).hasValue(0));
       await().untilAsserted(() -> assertThat(bufferedBytes()).isZero());
       assertThat(workers).allMatch(worker -> worker.calls.callsInFlight() == 0);
     } finally {
@@ -208,7 +217,7 @@ abstract class CallsFixture {
       context =
           new StatementContext(
               id, "coordinator", "ana", job, Instant.now(), ZoneOffset.UTC, settings);
-      grant = control.grant(id);
+      grant = control.leases.grant(id);
       calls = coordinator.calls.open(context, maxHedges);
       caller = coordinator.calls.caller(context);
       statements.add(this);

@@ -140,13 +140,13 @@ class FailuresTest extends CallsFixture {
 
   @Test
   void queuedCallsFollowTheirShardsToANewOwner() {
-    control.permits.drainPermits();
+    permits.left.drainPermits();
     var answers = statement().askAll(summarize(), TEXTS);
     await().until(() -> bufferedBytes() > 300 * (256 + 128));
 
     startWorker("newcomer");
     await().until(() -> workers.getLast().calls.bufferedBytes() > 0);
-    control.permits.release(1000);
+    permits.left.release(1000);
 
     assertAnswered(TEXTS, answers);
     assertThat(gateway.stats().arrivals).isEqualTo(300);

@@ -48,43 +48,43 @@ class SpendingTest extends CallsFixture {
   @Test
   void anEndedStatementSendsNothingMoreAndHangsUp() {
     gateway.configure(Map.of("stalled", true));
-    control.permits.drainPermits();
-    control.permits.release(100);
+    permits.left.drainPermits();
+    permits.left.release(100);
     Statement statement = statement();
     statement.askAll(summarize(), TEXTS);
     await().until(() -> gateway.stats().inFlight == 100);
 
     assertThat(statement.finish().calls()).isEqualTo(100);
-    control.permits.release(1000);
+    permits.left.release(1000);
 
     await().until(() -> gateway.stats().abandoned == 100 && bufferedBytes() == 0);
-    assertThat(control.permits.availablePermits()).isEqualTo(1000);
+    assertThat(permits.left.availablePermits()).isEqualTo(1000);
   }
 
   @Test
   void aWithdrawnCallIsNotSent() {
-    control.permits.drainPermits();
+    permits.left.drainPermits();
     var answers = statement().askAll(summarize(), TEXTS);
     await().until(() -> bufferedBytes() > 300 * (256 + 128));
 
     answers.forEach(answer -> answer.cancel(false));
 
     await().until(() -> bufferedBytes() == 0);
-    control.permits.release(1000);
+    permits.left.release(1000);
     assertThat(run(NO_HEDGING, summarize(), TEXTS.subList(0, 5)).calls()).isEqualTo(5);
     assertThat(gateway.stats().arrivals).isEqualTo(5);
   }
 
   @Test
   void nothingIsSentWithoutALeaseAndWorkResumesAfterItLapsed() {
-    control.leasesPaused = true;
+    control.leases.paused = true;
     Statement statement = statement();
     var answers = statement.askAll(summarize(), TEXTS);
     await().during(Duration.ofMillis(300)).until(() -> bufferedBytes() > 0);
     assertThat(gateway.stats().arrivals).isZero();
 
-    control.lapse(statement.context.id());
-    control.leasesPaused = false;
+    control.leases.lapse(statement.context.id());
+    control.leases.paused = false;
 
     assertAnswered(TEXTS, answers);
     assertThat(gateway.stats().arrivals).isEqualTo(300);
@@ -110,14 +110,14 @@ class SpendingTest extends CallsFixture {
   void stragglersAreHedged() {
     run(NO_HEDGING, summarize(), TEXTS);
     gateway.configure(Map.of("tail_share", 1, "tail_min", 600, "tail_max", 600));
-    control.permits.drainPermits();
-    control.permits.release(5);
+    permits.left.drainPermits();
+    permits.left.release(5);
     Statement statement = statement(HEDGING);
     var answers = statement.askAll(summarize(), rows("slow", 5));
     await().until(() -> gateway.stats().inFlight == 5);
 
     gateway.configure(Map.of("tail_share", 0));
-    control.permits.release(5);
+    permits.left.release(5);
 
     assertAnswered(rows("slow", 5), answers);
     CallStats stats = statement.finish();

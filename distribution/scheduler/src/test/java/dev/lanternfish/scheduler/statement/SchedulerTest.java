@@ -16,6 +16,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.memory.TaskMemory;
+import dev.lanternfish.fakecluster.FakeCluster;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
@@ -69,7 +70,8 @@ class SchedulerTest {
   private final Storage storage = new Storage(store, S3Settings.NONE);
   private final Transaction transaction = new Tables(storage, new Catalog(store)).begin();
   private final FakeCluster cluster = new FakeCluster();
-  private final TestNode coordinator = new TestNode("coordinator", cluster, store);
+  private final TestNode coordinator =
+      new TestNode("coordinator", Member.Role.COORDINATOR, cluster, store);
   private final Scheduler scheduler = new Scheduler(coordinator.host);
   private final List<TestNode> workers = new ArrayList<>();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
@@ -115,11 +117,8 @@ class SchedulerTest {
   }
 
   private TestNode addWorker() {
-    TestNode worker = new TestNode("worker-" + workers.size(), cluster, store);
+    TestNode worker = new TestNode("worker-" + workers.size(), Member.Role.WORKER, cluster, store);
     workers.add(worker);
-    cluster
-        .members()
-        .add(new Member(worker.rpc.self(), Member.Role.WORKER, Member.State.ACTIVE, 0, 0));
     return worker;
   }
 
@@ -294,7 +293,7 @@ class SchedulerTest {
         };
     CompletableFuture<List<List<Object>>> files = startCopy();
     reading.join();
-    cluster.members().replaceAll(Member::draining);
+    cluster.drainAll();
     released.complete(null);
     leaving.host.drain().orTimeout(1, MINUTES).join();
     TestNode joined = addWorker();

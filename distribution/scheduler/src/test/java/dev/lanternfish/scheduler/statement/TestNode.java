@@ -1,6 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.fakecluster.FakeCluster;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.scheduler.task.NodeServices;
@@ -23,14 +25,17 @@ final class TestNode implements AutoCloseable {
   volatile Runnable beforeDataFile = () -> {};
   private final Transport transport = new Transport("test", 1);
 
-  TestNode(String name, FakeCluster cluster, ObjectStore shared) {
+  TestNode(String name, Member.Role role, FakeCluster cluster, ObjectStore shared) {
     rpc =
         RpcServer.start(
             transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "a secret for this test"));
+    Member member = new Member(rpc.self(), role, Member.State.ACTIVE, 0, 0);
     Storage storage = new Storage(new Way(shared), S3Settings.NONE);
     host =
         new TaskHost(
-            new NodeServices(rpc, cluster, storage, null, memory, Path.of("target/spill")));
+            new NodeServices(
+                rpc, cluster.seenBy(member), storage, null, memory, Path.of("target/spill")));
+    cluster.join(member);
   }
 
   @Override

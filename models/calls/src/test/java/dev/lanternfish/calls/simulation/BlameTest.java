@@ -169,7 +169,7 @@ class BlameTest extends Simulated {
   @ValueSource(ints = {1, 3})
   void aWorkerWithAStaleKeyStandsDown(int owners) {
     world.control.mostOwners = owners;
-    world.control.deal();
+    world.control.changed();
     gateway.staleWorkers.add("worker-0");
 
     world.query(rows("few", 10)).finish().assertRight();
@@ -180,7 +180,7 @@ class BlameTest extends Simulated {
   void aKeyThatIsStaleEverywhereFailsAQueryWithoutTryingEveryWorker() {
     start(20, new Quota(50, 0, 0, 0));
     world.control.mostOwners = 1;
-    world.control.deal();
+    world.control.changed();
     world.workers.forEach(worker -> gateway.staleWorkers.add(worker.member.name()));
 
     Run query = world.query(List.of("row")).finish();

@@ -47,7 +47,7 @@ class GatewaysTest extends Simulated {
     Run job = world.job(rows("row", 10_000)).start();
     world.time.run(1);
     world.control.dropped.add("main");
-    world.control.deal();
+    world.control.changed();
 
     assertThat(job.finish().error).hasMessageContaining("gateway \"main\" was dropped");
   }

@@ -33,7 +33,7 @@ class MovedShardsTest extends Simulated {
     world.time.run(0.3);
     gateway.tailShare = 0;
     world.control.mostOwners = 1;
-    world.control.deal();
+    world.control.changed();
     return query;
   }
 }

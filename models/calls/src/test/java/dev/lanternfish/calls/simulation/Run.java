@@ -111,7 +111,7 @@ final class Run {
             0,
             Model.Origin.NONE);
     startedAt = world.time.seconds();
-    grant = world.control.grant(id);
+    grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
     caller = world.coordinator.path.router.caller(context);
     askMore();

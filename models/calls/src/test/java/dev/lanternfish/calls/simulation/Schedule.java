@@ -115,7 +115,7 @@ final class Schedule {
       }
       case 5 -> {
         rerouted = true;
-        world.control.lapse(job.id);
+        world.control.leases.lapse(job.id);
       }
       case 6 -> world.addWorker();
       case 7 -> {

@@ -136,8 +136,11 @@ final class World implements AutoCloseable {
               spool,
               role == Member.Role.WORKER ? resources : null);
       rpc.receive(Frames.TOPIC, path);
-      control.join(
-          member, () -> loop.schedule(path::dealsChanged, time.random.nextLong(20_000_000)));
+      control
+          .seenBy(member)
+          .membership()
+          .onChange(_ -> loop.schedule(path::dealsChanged, time.random.nextLong(20_000_000)));
+      control.join(member);
     }
 
     /** Look-ups come back in any order, as those that must read the store do. */

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.lanternfish</groupId>
+    <artifactId>lanternfish</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>lanternfish-fake-cluster</artifactId>
+  <description>A control plane in memory, for the tests of what builds on it</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.lanternfish</groupId>
+      <artifactId>lanternfish-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

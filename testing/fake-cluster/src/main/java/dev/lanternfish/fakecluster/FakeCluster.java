@@ -1,0 +1,131 @@
+package dev.lanternfish.fakecluster;
+
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.cluster.Load;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.StatementLeases;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * Members and leases that all nodes share in memory. It has no thread and reads no clock, so it
+ * serves simulations too. A test that calls models overrides the deals and permits.
+ */
+public class FakeCluster {
+  public final FakeLeases leases = new FakeLeases();
+  private final List<Member> members = new CopyOnWriteArrayList<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  public void join(Member member) {
+    members.add(member);
+    changed();
+  }
+
+  public void leave(Member member) {
+    members.remove(member);
+    changed();
+  }
+
+  public void drainAll() {
+    members.replaceAll(Member::draining);
+    changed();
+  }
+
+  public Cluster seenBy(Member self) {
+    return new View(self);
+  }
+
+  /** Tells every node that the members or deals are new. */
+  public void changed() {
+    listeners.forEach(Runnable::run);
+  }
+
+  protected List<Member> activeWorkers() {
+    return members.stream().filter(Member::isActiveWorker).toList();
+  }
+
+  protected Optional<Deal> deal(String gateway) {
+    return Optional.of(activeWorkers().stream().map(Member::peer).toList())
+        .filter(owners -> !owners.isEmpty())
+        .map(Deal::new);
+  }
+
+  protected Permits permits(Member owner, String gateway) {
+    throw new UnsupportedOperationException();
+  }
+
+  private final class View implements Cluster, Membership {
+    private final Member self;
+
+    View(Member self) {
+      this.self = self;
+    }
+
+    @Override
+    public Member self() {
+      return self;
+    }
+
+    @Override
+    public List<Member> members() {
+      return List.copyOf(members);
+    }
+
+    @Override
+    public Optional<Deal> deal(String gateway) {
+      return FakeCluster.this.deal(gateway);
+    }
+
+    @Override
+    public void onChange(Consumer<Membership> listener) {
+      listeners.add(() -> listener.accept(this));
+    }
+
+    @Override
+    public Membership membership() {
+      return this;
+    }
+
+    @Override
+    public StatementLeases leases() {
+      return leases;
+    }
+
+    @Override
+    public Permits permits(String gateway) {
+      return FakeCluster.this.permits(self, gateway);
+    }
+
+    @Override
+    public Optional<String> keeper() {
+      return Optional.of("coordinator");
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Load>> loads() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> quotasInForce(long catalogVersion) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> joined() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> drain() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
