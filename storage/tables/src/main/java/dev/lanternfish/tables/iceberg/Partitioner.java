@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import java.util.Arrays;
+import io.trino.spi.block.Block;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -50,6 +52,12 @@ public final class Partitioner {
 
   /** The rows for each partition's values, copied, so that keeping them keeps no more than them. */
   Map<List<@Nullable Object>, Page> divide(Page page) {
+    if (parts.isEmpty() && page.getPositionCount() > 0) {
+      // This copies only the blocks that hold more than their rows.
+      Block[] blocks = new Block[page.getChannelCount()];
+      Arrays.setAll(blocks, i -> page.getBlock(i).copyRegion(0, page.getPositionCount()));
+      return Map.of(List.of(), new Page(page.getPositionCount(), blocks));
+    }
     Map<List<@Nullable Object>, IntArrayList> positions = new LinkedHashMap<>();
     for (int position = 0; position < page.getPositionCount(); position++) {
       positions.computeIfAbsent(key(page, position), _ -> new IntArrayList()).add(position);

@@ -3,8 +3,8 @@ package dev.lanternfish.tables.parquet;
 import static org.apache.parquet.format.Encoding.PLAIN;
 import static org.apache.parquet.format.Encoding.RLE;
 
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.expr.vector.Blocks;
+import io.trino.spi.block.LongArrayBlock;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -50,8 +50,8 @@ final class FloatLists {
 
   void append(Block block) throws IOException {
     ColumnarArray lists = ColumnarArray.toColumnarArray(block);
-    Vector elements = Vector.of(SqlType.REAL, lists.getElementsBlock());
-    boolean[] nulls = elements.nulls();
+    LongArrayBlock elements = flat(lists.getElementsBlock());
+    boolean dense = !elements.mayHaveNull();
     for (int row = 0, first = 0; row < block.getPositionCount(); row++) {
       int length = lists.getLength(row);
       repetitions.add(0, 1);
@@ -60,16 +60,16 @@ final class FloatLists {
         continue;
       }
       repetitions.add(1, length - 1);
-      if (nulls == null) {
+      if (dense) {
         definitions.add(ELEMENT, length);
       } else {
         for (int i = first; i < first + length; i++) {
-          definitions.add(nulls[i] ? NULL_ELEMENT : ELEMENT, 1);
+          definitions.add(elements.isNull(i) ? NULL_ELEMENT : ELEMENT, 1);
         }
       }
       first += length;
     }
-    Slice values = narrow(elements.longs(), nulls, elements.size());
+    Slice values = narrow(elements);
     pageValues.add(values);
     pageValueBytes += values.length();
     if (bytes() - endedBytes >= PAGE_BYTES) {
@@ -77,12 +77,24 @@ final class FloatLists {
     }
   }
 
-  private static Slice narrow(long[] doubles, boolean @Nullable [] nulls, int count) {
-    Slice floats = Slices.allocate(count * Float.BYTES);
+  private static LongArrayBlock flat(Block elements) {
+    return elements instanceof LongArrayBlock flat
+        ? flat
+        : (LongArrayBlock)
+            elements
+                .getUnderlyingValueBlock()
+                .copyPositions(Blocks.valuePositions(elements), 0, elements.getPositionCount());
+  }
+
+  private static Slice narrow(LongArrayBlock elements) {
+    long[] doubles = elements.getRawValues();
+    int offset = elements.getRawValuesOffset();
+    boolean dense = !elements.mayHaveNull();
+    Slice floats = Slices.allocate(elements.getPositionCount() * Float.BYTES);
     int end = 0;
-    for (int i = 0; i < count; i++) {
-      if (nulls == null || !nulls[i]) {
-        floats.setFloat(end, (float) Double.longBitsToDouble(doubles[i]));
+    for (int i = 0; i < elements.getPositionCount(); i++) {
+      if (dense || !elements.isNull(i)) {
+        floats.setFloat(end, (float) Double.longBitsToDouble(doubles[offset + i]));
         end += Float.BYTES;
       }
     }

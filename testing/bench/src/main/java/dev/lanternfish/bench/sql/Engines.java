@@ -39,25 +39,32 @@ final class Engines implements AutoCloseable {
       System.out.println("Loading " + table);
       Path source = dir.resolve("source");
       write.accept(source);
-      List<Path> before = tableDirectories();
       lanternfish.run(
           "CREATE TABLE %s %s AS SELECT * FROM read_parquet(%s)"
               .formatted(table, options, Sql.literal(source.resolve("*.parquet"))));
+      Files.createSymbolicLink(link, tableWithColumnsOf(source));
       MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
-      Files.createSymbolicLink(
-          link,
-          tableDirectories().stream()
-              .filter(path -> !before.contains(path))
-              .findFirst()
-              .orElseThrow());
     }
     duckdb.run(
         "CREATE VIEW %s AS SELECT * FROM read_parquet(%s, hive_partitioning = false)"
             .formatted(table, Sql.literal(link.toRealPath().resolve("data/**/*.parquet"))));
   }
 
-  private List<Path> tableDirectories() throws IOException {
-    return MoreFiles.listFiles(Files.createDirectories(dir.resolve("store/tables")));
+  /** The cluster makes tables of its own too, at any time. */
+  private Path tableWithColumnsOf(Path source) throws IOException, SQLException {
+    for (Path table : MoreFiles.listFiles(dir.resolve("store/tables"))) {
+      if (columns(table.resolve("data")).equals(columns(source))) {
+        return table;
+      }
+    }
+    throw new IllegalStateException("no table has the columns of " + source);
+  }
+
+  private List<?> columns(Path folder) throws SQLException {
+    String files = Sql.literal(folder.resolve("*.parquet"));
+    return duckdb.number("SELECT count(*) FROM glob(%s)".formatted(files)) == 0
+        ? List.of()
+        : duckdb.rows("SELECT DISTINCT name FROM parquet_schema(%s) ORDER BY 1".formatted(files));
   }
 
   @Override
