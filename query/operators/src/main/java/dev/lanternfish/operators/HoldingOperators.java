@@ -103,6 +103,7 @@ public final class HoldingOperators implements OperatorPlanner {
     Pipeline left = planner.plan(node.left());
     HashJoin join = new HashJoin(node, left.drivers());
     joins.put(node, join);
+    join.scanFilter().ifPresent(planner.scanFilters()::add);
     planner.end(right.then(Pipeline.HOLDING_BYTES, join::builder));
     return left.then(Pipeline.HOLDING_BYTES, join::prober);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
@@ -41,6 +42,12 @@ public final class TaskMethods {
    * @param split null if this task is to read no more
    */
   public record NextSplit(@Nullable Split split) {}
+
+  /** Says that a task wants only the rows of its scan for which a condition may be true. */
+  public static final Method<Narrowing, Boolean> NARROW =
+      new Method<>("tasks.narrow", Narrowing.class, Boolean.class);
+
+  public record Narrowing(long assignment, int fragment, Expr filter) {}
 
   private TaskMethods() {}
 }

@@ -8,9 +8,11 @@ import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.Split;
@@ -19,7 +21,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * can reach it. A task that fails never signals the end of its rows, so a result that ends is
  * whole.
  */
-final class Attempt {
+final class Attempt implements Placement.Splits {
   private static final long RESULT_BYTES = 256 << 10;
 
   private static final long TICK_MILLIS = 200;
@@ -49,6 +53,7 @@ final class Attempt {
   private final List<Placement> placements = new CopyOnWriteArrayList<>();
 
   private final Map<Integer, ElasticStage> elastic = new LinkedHashMap<>();
+  private final Set<Integer> narrowed = ConcurrentHashMap.newKeySet();
   private volatile boolean started;
   private boolean stopped;
 
@@ -113,7 +118,7 @@ final class Attempt {
                 new Placement(
                     statement,
                     reserve,
-                    this::nextSplit,
+                    this,
                     node,
                     stages.stream().flatMap(stage -> stage.firstTasksOn(node)).toList()))
         .sorted(Comparator.comparing(placement -> !placement.isLocal()))
@@ -145,7 +150,23 @@ final class Attempt {
     placement.start();
   }
 
-  private synchronized @Nullable Split nextSplit(Placement placement, SplitRequest request) {
+  /** Each task of a scan joins it to the same rows, so the first one's filter holds for all. */
+  @Override
+  public void narrow(TaskMethods.Narrowing request) {
+    Stage stage = stages.get(request.fragment());
+    if (!narrowed.add(request.fragment())) {
+      return;
+    }
+    Scan scan = stage.fragment.scan().orElseThrow();
+    List<Split> wanted =
+        statement.node.storage().splits(new Scan(scan.source(), scan.columns(), request.filter()));
+    synchronized (this) {
+      stage.splits.keepFilesOf(wanted);
+    }
+  }
+
+  @Override
+  public synchronized @Nullable Split next(Placement placement, SplitRequest request) {
     int fragment = request.fragment();
     if (stopped) {
       throw new PeerLostException(placement.node, "its tasks were given up");
@@ -190,7 +211,7 @@ final class Attempt {
 
   private void addTask(ElasticStage stage, Peer node) {
     Placement placement =
-        new Placement(statement, reserve, this::nextSplit, node, List.of(stage.anotherTask()));
+        new Placement(statement, reserve, this, node, List.of(stage.anotherTask()));
     stage.adding(placement);
     prepare(placement, this::blameOrFail)
         .thenAcceptAsync(

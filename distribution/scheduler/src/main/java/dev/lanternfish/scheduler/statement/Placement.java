@@ -22,6 +22,9 @@ final class Placement {
   /** Answers its tasks' requests for splits. */
   interface Splits {
     @Nullable Split next(Placement placement, SplitRequest request);
+
+    /** May drop the splits that a dynamic filter rules out. It may block. */
+    default void narrow(TaskMethods.Narrowing request) {}
   }
 
   final long id;
@@ -117,6 +120,10 @@ final class Placement {
 
   @Nullable Split nextSplit(SplitRequest request) {
     return splits.next(this, request);
+  }
+
+  void narrow(TaskMethods.Narrowing request) {
+    splits.narrow(request);
   }
 
   /** Asks the node to stop the tasks. If it never hears, their lease or the silence ends them. */

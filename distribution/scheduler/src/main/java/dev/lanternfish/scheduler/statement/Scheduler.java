@@ -45,6 +45,16 @@ public final class Scheduler implements StatementRunner {
               }
               return completedFuture(new TaskMethods.NextSplit(placement.nextSplit(request)));
             });
+    host.node()
+        .rpc()
+        .handleBlocking(
+            TaskMethods.NARROW,
+            (_, request) -> {
+              if (placements.get(request.assignment()) instanceof Placement placement) {
+                placement.narrow(request);
+              }
+              return true;
+            });
   }
 
   @Override

@@ -12,6 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +67,18 @@ final class SplitQueue {
         Collections.max(byHome.values(), Comparator.comparingInt(ArrayDeque::size));
     // From the far end, so that the same few files are shared from one scan to the next.
     return byHome.size() == 1 ? longest.removeFirst() : longest.removeLast();
+  }
+
+  /** Drops the splits that read none of the files that these do. */
+  void keepFilesOf(List<Split> wanted) {
+    Set<String> files = wanted.stream().flatMap(SplitQueue::files).collect(Collectors.toSet());
+    byHome.values().forEach(own -> own.removeIf(split -> files(split).noneMatch(files::contains)));
+    size = byHome.values().stream().mapToInt(ArrayDeque::size).sum();
+  }
+
+  private static Stream<String> files(Split split) {
+    return Stream.concat(Stream.of(split), split.following().stream())
+        .map(each -> each.file().uri());
   }
 
   int size() {

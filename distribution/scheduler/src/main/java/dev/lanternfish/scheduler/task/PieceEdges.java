@@ -125,6 +125,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
         StagedReader.MEMORY_BYTES,
         splits,
         split -> new StagedReader(site.node().storage().store(), split, input),
+        List.of(),
         transform,
         node,
         // What every piece reads is no part of the progress.

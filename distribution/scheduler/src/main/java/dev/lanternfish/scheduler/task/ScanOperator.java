@@ -32,6 +32,7 @@ final class ScanOperator implements SourceOperator {
 
   private final Supplier<CompletableFuture<NextSplit>> splits;
   private final Function<Split, PageSource> open;
+  private final RowFilters filters;
   private final PageProcessor processor;
   private final @Nullable RowKeys rowKeys;
   private final LongAdder scannedRows;
@@ -55,12 +56,14 @@ final class ScanOperator implements SourceOperator {
       OperatorContext context,
       Supplier<CompletableFuture<NextSplit>> splits,
       Function<Split, PageSource> open,
+      RowFilters filters,
       PageProcessor processor,
       @Nullable RowKeys rowKeys,
       LongAdder scannedRows) {
     this.rowKeys = rowKeys;
     this.splits = splits;
     this.open = open;
+    this.filters = filters;
     this.processor = processor;
     this.scannedRows = scannedRows;
     taskMemory = context.task().memory();
@@ -85,6 +88,9 @@ final class ScanOperator implements SourceOperator {
       return null;
     }
     scannedRows.add(page.getPositionCount());
+    if (!filters.apply(page)) {
+      return null;
+    }
     Page kept = processor.process(page);
     return rowKeys == null ? kept : rowKeys.append(kept);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
@@ -17,6 +18,7 @@ import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.exchange.MergeSource;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
+import dev.lanternfish.exec.pipeline.ScanFilter;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.plan.Partitioning;
@@ -70,15 +72,7 @@ final class TaskEdges implements OperatorPlanner {
     if (transform.input() instanceof Scan scan
         && !(scan.source() instanceof ScanSource.Coordinator)
         && !transform.mayInflate()) {
-      return Optional.of(
-          read(
-              Math.min(planner.drivers(), spec.size().scanDrivers()),
-              spec.size().readerBytes(),
-              this::nextSplit,
-              split -> site.node().storage().open(scan, split),
-              transform,
-              node,
-              scannedRows));
+      return Optional.of(scan(scan, transform, node, planner));
     }
     return Optional.ofNullable(
         switch (node) {
@@ -97,6 +91,32 @@ final class TaskEdges implements OperatorPlanner {
         });
   }
 
+  private Pipeline scan(Scan scan, Transform transform, PlanNode node, TaskPlanner planner) {
+    // A row's key counts the rows before it, so none may be dropped by chance.
+    List<ScanFilter> filters =
+        RowKeys.areWanted(spec.fragment(), node) ? List.of() : planner.scanFilters();
+    Supplier<CompletableFuture<Scan>> narrowed =
+        Suppliers.memoize(() -> NarrowedScan.of(scan, filters, this::announce));
+    return read(
+        Math.min(planner.drivers(), spec.size().scanDrivers()),
+        spec.size().readerBytes(),
+        () -> narrowed.get().thenCompose(_ -> nextSplit()),
+        split -> site.node().storage().open(narrowed.get().join(), split),
+        filters,
+        transform,
+        node,
+        scannedRows);
+  }
+
+  private CompletableFuture<?> announce(Expr filter) {
+    return site.node()
+        .rpc()
+        .call(
+            site.coordinator(),
+            TaskMethods.NARROW,
+            new TaskMethods.Narrowing(site.assignment().id(), spec.fragment().id(), filter));
+  }
+
   CompletableFuture<TaskMethods.NextSplit> nextSplit() {
     return site.node().rpc().call(site.coordinator(), TaskMethods.NEXT_SPLIT, requests.get());
   }
@@ -111,6 +131,7 @@ final class TaskEdges implements OperatorPlanner {
       long readerBytes,
       Supplier<CompletableFuture<TaskMethods.NextSplit>> splits,
       Function<Split, PageSource> open,
+      List<ScanFilter> filters,
       Transform transform,
       PlanNode node,
       LongAdder readRows) {
@@ -123,6 +144,7 @@ final class TaskEdges implements OperatorPlanner {
                     context,
                     splits,
                     open,
+                    new RowFilters(filters),
                     transform.compile(context.statement()),
                     keyed ? new RowKeys(spec.fragment().id()) : null,
                     readRows));

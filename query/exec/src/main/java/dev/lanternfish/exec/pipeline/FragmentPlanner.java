@@ -29,6 +29,7 @@ public final class FragmentPlanner implements TaskPlanner {
   private final List<OperatorPlanner> planners;
   private final Map<PlanNode, Integer> positions = new IdentityHashMap<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
+  private final List<ScanFilter> scanFilters = new ArrayList<>();
   private long queueBytes;
 
   /**
@@ -117,6 +118,11 @@ public final class FragmentPlanner implements TaskPlanner {
                     () -> new PageQueue(task.memory().reserve(QUEUE_BYTES), QUEUE_BYTES, writers))
                 .limit(count)
                 .toList());
+  }
+
+  @Override
+  public List<ScanFilter> scanFilters() {
+    return scanFilters;
   }
 
   @Override

@@ -37,6 +37,9 @@ public interface TaskPlanner {
   /** The rows, kept for any number of readers. They are there once operators are being created. */
   Supplier<HeldPages> hold(Pipeline input);
 
+  /** The dynamic filters on the task's scan. Operators add theirs while they are planned. */
+  List<ScanFilter> scanFilters();
+
   /** Ends a pipeline whose last operator puts out nothing, such as a join's build side. */
   void end(Pipeline pipeline);
 }

@@ -2,10 +2,12 @@ package dev.lanternfish.operators.join;
 
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.pipeline.ScanFilter;
 import dev.lanternfish.operators.hash.Partitions;
 import dev.lanternfish.operators.stage.StageOperator;
 import dev.lanternfish.plan.Join;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -50,6 +52,11 @@ public final class HashJoin {
 
   public Operator prober(OperatorContext context) {
     return new ProbeOperator(this, spec, context);
+  }
+
+  /** What the scan on the left side can use to skip rows that have no match. */
+  public Optional<ScanFilter> scanFilter() {
+    return KeyFilter.of(spec, built);
   }
 
   /** Whether a LIMIT paces the left rows, which one driver then probes. */

@@ -3,6 +3,7 @@ package dev.lanternfish.operators.join;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.lanternfish.expr.vector.Selection;
 import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.hash.KeyIndex;
 import dev.lanternfish.operators.stage.Pages;
@@ -92,6 +93,22 @@ final class JoinTable {
       matches[row] = matches[row] == END ? END : firstOfGroup[matches[row]];
     }
     return matches;
+  }
+
+  /** The rows whose keys some right row has, where NULL equals NULL. */
+  Selection withKnownKeys(Page keys) {
+    int[] rows = groups.find(keys);
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      int group = rows[row];
+      rows[count] = row;
+      count += group == END ? 0 : 1;
+    }
+    return new Selection(rows, count);
+  }
+
+  Block wholeColumn(int column) {
+    return rows.getBlock(column);
   }
 
   boolean hasUniqueKeys() {

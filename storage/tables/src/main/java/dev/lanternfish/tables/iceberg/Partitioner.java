@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import java.util.Arrays;
-import io.trino.spi.block.Block;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -10,9 +8,11 @@ import dev.lanternfish.expr.value.Times;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.spi.Page;
+import io.trino.spi.block.Block;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

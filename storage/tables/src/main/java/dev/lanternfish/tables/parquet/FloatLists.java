@@ -4,12 +4,12 @@ import static org.apache.parquet.format.Encoding.PLAIN;
 import static org.apache.parquet.format.Encoding.RLE;
 
 import dev.lanternfish.expr.vector.Blocks;
-import io.trino.spi.block.LongArrayBlock;
 import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.block.Block;
 import io.trino.spi.block.ColumnarArray;
+import io.trino.spi.block.LongArrayBlock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,6 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a chunk of real[] a block at a time. Embeddings have thousands of numbers that do not
