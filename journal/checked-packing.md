@@ -39,7 +39,9 @@ number is needed either way. Asking every row of a trial pack alone needs no new
 
 ## Not done
 
-The pack's size is not stored with its answers. The trial keeps a bad size's answers out of the store, but those from a model
-that turns bad later stay there. A stored size would need a verdict that all owners share to be of use.
+An answer's key has the model's `pack_rows`, and the tolerance where an `agreement` makes it stricter. At first it said only "packed", so
+lowering `pack_rows` out of distrust changed nothing for stored rows, and answers checked to 2% could serve a promise of 99.9%. The key does not
+have the size that the checks left. The trial keeps a bad size's answers out of the store, but those from a model that turns bad later stay there.
+Dropping them would need a verdict that all owners share.
 
 The test for swapped summaries was only tried on made-up texts.

@@ -96,7 +96,12 @@ abstract class CallsFixture {
   }
 
   static ModelSettings settings(boolean cache, boolean hedging, ModelSettings.Budget budget) {
-    return new ModelSettings(ModelSettings.ErrorPolicy.ERROR, cache, hedging, 16, budget);
+    return new ModelSettings(
+        ModelSettings.ErrorPolicy.ERROR,
+        cache ? ModelSettings.Cache.ON : ModelSettings.Cache.OFF,
+        hedging,
+        16,
+        budget);
   }
 
   static List<String> rows(String prefix, int count) {

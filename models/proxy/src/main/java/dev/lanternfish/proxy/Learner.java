@@ -2,6 +2,7 @@ package dev.lanternfish.proxy;
 
 import static java.util.Comparator.comparingDouble;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.proxy.Thresholds.Trial;
 import dev.lanternfish.proxy.Training.Example;
@@ -13,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +40,20 @@ public final class Learner {
   private static final double LEAST_PROMISED_SHARE = 0.01;
   private static final double AUDIT_RISK = 0.001;
 
+  /** The share of a large training sample that is waited for. The rest are its stragglers. */
+  private static final double ENOUGH_TO_TRAIN = 0.97;
+
+  @FunctionalInterface
+  public interface Answers {
+    void accept(int text, int label);
+  }
+
   /** The real model. */
   public interface Teacher {
-    /** A label from 0, or {@link #FAILED}, for each text. */
-    int[] ask(List<Slice> texts);
+    /**
+     * Asks roughly in order, and gives each text's label as it comes: from 0, or {@link #FAILED}.
+     */
+    void ask(List<Slice> texts, Answers answers);
 
     /** Throws if the statement has ended. Any thread may call it. */
     void checkNotCancelled();
@@ -71,7 +84,7 @@ public final class Learner {
     if (earlier != null) {
       // Deciding on rows of their own keeps the calibration rows out of every choice.
       List<Slice> trial = training.subList(0, Math.min(first, checks));
-      int[] answers = teacher.ask(concat(trial, calibration));
+      int[] answers = ask(concat(trial, calibration));
       BitSet promised = promised(Arrays.copyOf(answers, trial.size()));
       Proxy tried = calibrate(earlier, trial, answers, 1, promised);
       if (tried.unsureShare() <= RETRAIN_AT_GROWTH * earlier.firstUnsureShare) {
@@ -79,38 +92,87 @@ public final class Learner {
         return Optional.of(calibrate(earlier, calibration, rest, 1, promised));
       }
     }
-    int[] answers = teacher.ask(sample.subList(0, first + checks));
-    List<Example> examples = examples(training, answers);
-    if (!beatsGuessing(examples)) {
+    int[] answers = new int[first + checks];
+    int enough = size.candidates() > 0 ? first : (int) (ENOUGH_TO_TRAIN * first);
+    Fitted fitted = askAndFit(sample, answers, first, enough).orElse(null);
+    if (fitted == null) {
       return Optional.empty();
     }
+    List<Example> examples = fitted.examples;
     BitSet promised = promised(Arrays.copyOf(answers, first));
     Set<Long> trained = new HashSet<>();
     training.forEach(text -> trained.add(Proxy.hash(text)));
-    LinearModel model = fit(examples);
+    LinearModel model = fitted.model;
     double allRows = 1;
     if (size.candidates() > 0) {
       List<Slice> candidates = sample.subList(first, sample.size());
       for (int round = 0; round < ROUNDS; round++) {
         List<Slice> unsure = leastSure(model, candidates, trained, first / 3);
-        examples.addAll(examples(unsure, teacher.ask(unsure)));
+        examples.addAll(examples(unsure, ask(unsure)));
         model = fit(examples);
       }
       allRows = (double) sample.size() / candidates.size();
     }
     long[] hashes = trained.stream().mapToLong(Long::longValue).sorted().toArray();
-    Proxy untested = new Proxy(model, new Thresholds(0, new double[labels]), hashes, hashes, 1, -1);
+    Proxy untested =
+        new Proxy(
+            model, new Thresholds(0, new double[labels], promised), hashes, hashes, hashes, 1, -1);
     int[] rest = Arrays.copyOfRange(answers, first, answers.length);
     return Optional.of(calibrate(untested, calibration, rest, allRows, promised));
+  }
+
+  private record Fitted(List<Example> examples, LinearModel model) {}
+
+  /**
+   * Fills in the first texts' answers. It trains meanwhile, once enough of the training rows have
+   * theirs, so that the quota does not wait for that. Empty if the labels cannot be learned.
+   */
+  private Optional<Fitted> askAndFit(List<Slice> sample, int[] answers, int training, int enough) {
+    Arrays.fill(answers, FAILED);
+    CompletableFuture<int[]> known = new CompletableFuture<>();
+    CompletableFuture<Optional<Fitted>> fitted =
+        known.thenApplyAsync(
+            labelled -> {
+              List<Example> examples = examples(sample.subList(0, training), labelled);
+              return beatsGuessing(examples)
+                  ? Optional.of(new Fitted(examples, fit(examples)))
+                  : Optional.empty();
+            },
+            Thread::startVirtualThread);
+    int[] arrived = {0};
+    try {
+      teacher.ask(
+          sample.subList(0, answers.length),
+          (text, label) -> {
+            answers[text] = label;
+            if (text < training && ++arrived[0] == enough) {
+              known.complete(answers.clone());
+            }
+          });
+      known.complete(answers);
+      return fitted.join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    } finally {
+      known.cancel(false);
+      // The sample's memory is in use until training has stopped.
+      fitted.exceptionally(_ -> Optional.empty()).join();
+    }
+  }
+
+  private int[] ask(List<Slice> texts) {
+    int[] answers = new int[texts.size()];
+    teacher.ask(texts, (text, label) -> answers[text] = label);
+    return answers;
   }
 
   /** How a proxy did on a fresh uniform sample. */
   public record Audit(int rows, int errors, boolean refuted) {}
 
   public Audit audit(Proxy proxy, List<Slice> sample) {
-    int[] guesses = sample.stream().mapToInt(proxy.classifier()).toArray();
+    int[] guesses = sample.stream().mapToInt(proxy.auditedClassifier()).toArray();
     int[] sure = IntStream.range(0, guesses.length).filter(i -> guesses[i] >= 0).toArray();
-    int[] answers = teacher.ask(Arrays.stream(sure).mapToObj(sample::get).toList());
+    int[] answers = ask(Arrays.stream(sure).mapToObj(sample::get).toList());
     int errors =
         (int) IntStream.range(0, sure.length).filter(i -> answers[i] != guesses[sure[i]]).count();
     double chance =
@@ -206,6 +268,7 @@ public final class Learner {
             / Math.max(1, trials.size());
     Arrays.sort(hashes);
     double first = weights.firstUnsureShare < 0 ? unsure : weights.firstUnsureShare;
-    return new Proxy(weights.model, thresholds, weights.trained, hashes, unsure, first);
+    return new Proxy(
+        weights.model, thresholds, weights.trained, hashes, new long[0], unsure, first);
   }
 }

@@ -14,6 +14,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.zip.GZIPInputStream;
@@ -25,7 +26,7 @@ public final class Proxy {
   public static final int UNSURE = -1;
 
   /** It changes with the features and the stored form, and is part of a stored proxy's name. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   final LinearModel model;
   private final Thresholds thresholds;
@@ -35,6 +36,9 @@ public final class Proxy {
 
   /** And of those that set the thresholds. Both kinds have the model's own answers stored. */
   private final long[] calibrated;
+
+  /** And of the audit's rows, which the main pass asks about as it meets them. */
+  private final long[] audited;
 
   private final double unsureShare;
 
@@ -46,12 +50,14 @@ public final class Proxy {
       Thresholds thresholds,
       long[] trained,
       long[] calibrated,
+      long[] audited,
       double unsureShare,
       double firstUnsureShare) {
     this.model = model;
     this.thresholds = thresholds;
     this.trained = trained;
     this.calibrated = calibrated;
+    this.audited = audited;
     this.unsureShare = unsureShare;
     this.firstUnsureShare = firstUnsureShare;
   }
@@ -69,17 +75,42 @@ public final class Proxy {
 
   /** Gives a text's label or {@link #UNSURE}. It is for one thread at a time. */
   public ToIntFunction<Slice> classifier() {
+    return classifier(trained, calibrated, audited);
+  }
+
+  /** What it would answer if no row were audited. */
+  ToIntFunction<Slice> auditedClassifier() {
+    return classifier(trained, calibrated);
+  }
+
+  /** The same proxy, but that it leaves these texts to the model too. */
+  public Proxy auditing(List<Slice> texts) {
+    long[] hashes = texts.stream().mapToLong(Proxy::hash).sorted().toArray();
+    return new Proxy(model, thresholds, trained, calibrated, hashes, unsureShare, firstUnsureShare);
+  }
+
+  /** Whether a label has a promise of its own. */
+  public boolean promises(int label) {
+    return thresholds.promised.get(label);
+  }
+
+  private ToIntFunction<Slice> classifier(long[]... asked) {
     Features features = new Features();
     return text -> {
       double[] scores = model.scores(features.of(text));
-      return thresholds.accept(scores) && !wasSampled(hash(text))
+      return thresholds.accept(scores) && !contains(asked, hash(text))
           ? LinearModel.winner(scores)
           : UNSURE;
     };
   }
 
-  private boolean wasSampled(long hash) {
-    return Arrays.binarySearch(trained, hash) >= 0 || Arrays.binarySearch(calibrated, hash) >= 0;
+  private static boolean contains(long[][] sorted, long hash) {
+    for (long[] hashes : sorted) {
+      if (Arrays.binarySearch(hashes, hash) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The share of the calibration rows that it left to the model. */
@@ -88,7 +119,7 @@ public final class Proxy {
   }
 
   public int retainedBytes() {
-    return model.table.length + Long.BYTES * (trained.length + calibrated.length);
+    return model.table.length + Long.BYTES * (trained.length + calibrated.length + audited.length);
   }
 
   /** Gzip, whose checksum guards it. */
@@ -102,8 +133,10 @@ public final class Proxy {
       for (double lead : thresholds.leads) {
         out.writeDouble(lead);
       }
+      write(thresholds.promised.toLongArray(), out);
       write(trained, out);
       write(calibrated, out);
+      write(audited, out);
       out.writeDouble(unsureShare);
       out.writeDouble(firstUnsureShare);
     } catch (IOException e) {
@@ -129,8 +162,9 @@ public final class Proxy {
       for (int label = 0; label < labels; label++) {
         leads[label] = in.readDouble();
       }
-      Thresholds thresholds = new Thresholds(margin, leads);
-      return new Proxy(model, thresholds, read(in), read(in), in.readDouble(), in.readDouble());
+      Thresholds thresholds = new Thresholds(margin, leads, BitSet.valueOf(read(in)));
+      return new Proxy(
+          model, thresholds, read(in), read(in), read(in), in.readDouble(), in.readDouble());
     } catch (IOException e) {
       throw new SqlException(SqlState.DATA_CORRUPTED, file + " is damaged: " + e.getMessage(), e);
     }

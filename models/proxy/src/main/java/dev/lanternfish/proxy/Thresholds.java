@@ -21,6 +21,8 @@ final class Thresholds {
   /** and each other label by more than that label's own threshold. */
   final double[] leads;
 
+  final BitSet promised;
+
   /**
    * A row of a uniform sample that had no part in choosing the weights.
    *
@@ -33,7 +35,8 @@ final class Thresholds {
     }
   }
 
-  Thresholds(double margin, double[] leads) {
+  Thresholds(double margin, double[] leads, BitSet promised) {
+    this.promised = promised;
     this.margin = margin;
     this.leads = leads;
   }
@@ -58,7 +61,8 @@ final class Thresholds {
         lowest(
             trials.stream().filter(Trial::isWrong).mapToDouble(t -> LinearModel.margin(t.scores)),
             allowedErrors(trials.size(), errorRate, risk)),
-        leads);
+        leads,
+        promised);
   }
 
   /** The most errors in so many trials that still prove the rate, or -1 if none would. */

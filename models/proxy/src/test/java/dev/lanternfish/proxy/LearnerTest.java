@@ -53,9 +53,15 @@ class LearnerTest {
     }
 
     @Override
-    public int[] ask(List<Slice> texts) {
-      asked.addAll(texts);
-      return texts.stream().mapToInt(labels::get).toArray();
+    public void ask(List<Slice> texts, Learner.Answers answers) {
+      for (int i = 0; i < texts.size(); i++) {
+        answers.accept(i, ask(texts.get(i)));
+      }
+    }
+
+    int ask(Slice text) {
+      asked.add(text);
+      return labels.get(text);
     }
 
     @Override
@@ -79,7 +85,7 @@ class LearnerTest {
           .mapToInt(
               text -> {
                 int guess = classifier.applyAsInt(text);
-                int given = guess == Proxy.UNSURE ? ask(List.of(text))[0] : guess;
+                int given = guess == Proxy.UNSURE ? ask(text) : guess;
                 return given == labels.get(text) ? 1 : 0;
               })
           .average()
@@ -150,10 +156,14 @@ class LearnerTest {
   @Test
   void theAuditRefutesAProxyOnceTheModelHasChanged() {
     Table table = new Table(1, 100_000, 0.55, "w");
-    Proxy proxy = table.learn(NINETY_EIGHT, false, null).orElseThrow();
+    Proxy learned = table.learn(NINETY_EIGHT, false, null).orElseThrow();
     Learner learner = new Learner(table, LABELS, NINETY_EIGHT);
     List<Slice> sample = table.rows.subList(80_000, 100_000);
+    Proxy proxy = Proxy.decode(learned.auditing(sample).encode(), "f");
 
+    assertThat(sample.stream().mapToInt(proxy.classifier()))
+        .as("the main pass asks about the audit's rows")
+        .containsOnly(Proxy.UNSURE);
     assertThat(learner.audit(proxy, sample).refuted()).isFalse();
     table.labels.replaceAll((_, label) -> table.random.nextInt(25) == 0 ? 3 : label);
     assertThat(learner.audit(proxy, sample).refuted()).isTrue();

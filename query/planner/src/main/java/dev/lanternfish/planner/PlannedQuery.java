@@ -3,10 +3,12 @@ package dev.lanternfish.planner;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.explain.CallReport;
+import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -20,7 +22,7 @@ public final class PlannedQuery {
   /**
    * Better than {@link #sites}, since it reads samples, but too slow to make for every statement.
    */
-  private final Supplier<CallReport> report;
+  private final Function<Function<InputSample, OptionalDouble>, CallReport> report;
 
   private final Supplier<List<ProxySite>> proxySites;
   private final Function<Map<Integer, String>, PlannedQuery> withProxies;
@@ -29,7 +31,7 @@ public final class PlannedQuery {
       DistributedPlan plan,
       PlanText text,
       List<SiteEstimate> sites,
-      Supplier<CallReport> report,
+      Function<Function<InputSample, OptionalDouble>, CallReport> report,
       Supplier<List<ProxySite>> proxySites,
       Function<Map<Integer, String>, PlannedQuery> withProxies) {
     this.proxySites = proxySites;
@@ -59,8 +61,12 @@ public final class PlannedQuery {
     return plan.estimatedCalls();
   }
 
-  public List<String> explain() {
-    return Stream.concat(text.lines(List.of()).stream(), report.get().estimated().stream())
+  /**
+   * @param storedShare says how much of a sample has its answers stored, if it can
+   */
+  public List<String> explain(Function<InputSample, OptionalDouble> storedShare) {
+    return Stream.concat(
+            text.lines(List.of()).stream(), report.apply(storedShare).estimated().stream())
         .toList();
   }
 

@@ -159,9 +159,10 @@ public final class Planner {
             SharedQueries.nodes(rel).stream()
                 .noneMatch(node -> node instanceof Rel.Barrier barrier && barrier.secret())),
         sites,
-        () ->
+        storedShare ->
             new CallReport(
-                CallEstimator.estimate(rel, new Estimator(new Sampler(environment, context))),
+                CallEstimator.estimate(
+                    rel, new Estimator(new Sampler(environment, context)), storedShare),
                 UnstoppedSites.notes(rel, estimator)),
         () -> proxySites.find(rel, plan.limitedSites()),
         proxies ->

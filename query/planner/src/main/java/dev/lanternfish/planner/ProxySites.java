@@ -2,6 +2,8 @@ package dev.lanternfish.planner;
 
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -12,6 +14,10 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.physical.Annotations;
+import dev.lanternfish.planner.physical.PhysicalPlanner;
+import dev.lanternfish.planner.rewrite.PruneUnused;
+import dev.lanternfish.planner.rewrite.PushDownFilters;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -148,9 +154,20 @@ final class ProxySites {
             .map(scan -> ((Rel.Scan) scan).source().name())
             .sorted()
             .toList(),
+        texts(reaching, call.arguments().getFirst()),
         planner.apply(counted, count),
         share -> sample(reaching, call.arguments().getFirst(), share),
         estimator.of(input).of(call.arguments().getFirst()).bytes());
+  }
+
+  private List<PlanNode> texts(Rel reaching, Term text) {
+    Assignment value = Assignment.of("text", text);
+    List<Variable> output = List.of(value.variable());
+    Rel texts = PushDownFilters.apply(new Rel.Compute(reaching, List.of(value)));
+    return new PhysicalPlanner(estimator, 1, false, 0, new Annotations())
+        .plan(PruneUnused.apply(texts, output), output, null, false).stream()
+            .map(Fragment::root)
+            .toList();
   }
 
   private PlannedQuery sample(Rel reaching, Term text, double share) {

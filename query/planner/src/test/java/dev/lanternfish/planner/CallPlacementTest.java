@@ -21,6 +21,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +37,7 @@ class CallPlacementTest {
 
   @Test
   void theOvernightJobIsOneFragmentOnTheWorkers() {
-    assertThat(Quillfield.plan(JOB, true, Long.MAX_VALUE).explain())
+    assertThat(Quillfield.plan(JOB, true, Long.MAX_VALUE).explain(_ -> OptionalDouble.empty()))
         .containsExactly(
             "Receive from the workers",
             "  Write digest",
@@ -237,7 +238,7 @@ class CallPlacementTest {
     PlannedQuery job = Quillfield.plan(JOB, false, Long.MAX_VALUE);
     job.explainAnalyze(List.of(), Map.of());
     assertThat(Quillfield.SAMPLES).hasValue(before);
-    job.explain();
+    job.explain(_ -> OptionalDouble.empty());
     assertThat(Quillfield.SAMPLES).hasValueGreaterThan(before);
   }
 

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -129,7 +130,7 @@ final class Quillfield implements CatalogView, Planner.Environment {
   }
 
   static String explain(String sql) {
-    return String.join("\n", plan(sql, false, Long.MAX_VALUE).explain());
+    return String.join("\n", plan(sql, false, Long.MAX_VALUE).explain(_ -> OptionalDouble.empty()));
   }
 
   @Override

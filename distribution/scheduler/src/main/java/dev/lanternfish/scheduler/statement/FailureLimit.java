@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.statement;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.ModelCall;
@@ -37,7 +38,9 @@ record FailureLimit(double rate) {
   }
 
   private void check(Tally tally, long answers) {
-    long failed = tally.failedRows().values().stream().mapToLong(Long::longValue).sum();
+    long failed =
+        tally.failedRows().values().stream().mapToLong(Long::longValue).sum()
+            - tally.failedRows().getOrDefault(Answer.Reason.NOT_STORED, 0L);
     if (failed > 0 && (double) failed / answers > rate) {
       throw new SqlException(
           SqlState.EXTERNAL_ROUTINE_EXCEPTION,

@@ -7,6 +7,9 @@ package dev.lanternfish.core.model;
  * @param eachLabel the same among each common label's rows, or 0 for no such promise
  */
 public record Agreement(double allRows, double eachLabel) {
+  /** The share of answers that packing may be changing, unless an agreement allows less. */
+  public static final double PACKING_TOLERANCE = 0.02;
+
   /** The share of rows whose answers packing may change, where the model packs. */
   public double forPacking() {
     return (1 - allRows) / 2;

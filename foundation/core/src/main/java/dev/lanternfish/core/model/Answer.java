@@ -19,6 +19,8 @@ public sealed interface Answer {
     REFUSED,
     CUT_OFF,
     OFF_SCHEMA,
-    ATTEMPTS_USED_UP
+    ATTEMPTS_USED_UP,
+    /** Under {@link ModelSettings.Cache#ONLY}. It never fails a statement. */
+    NOT_STORED
   }
 }

@@ -33,6 +33,9 @@ public final class AnswerIdentity {
     if (!model.parameters().equals(Model.NO_PARAMETERS)) {
       parts.add(model.parameters());
     }
+    if (model.packRows() > 1 && model.packRows() != model.origin().packRows()) {
+      parts.add(model.packRows());
+    }
     return Json.write(parts);
   }
 

@@ -21,6 +21,11 @@ public record CallSite(
     this(id, function, model, null, null);
   }
 
+  /** The share of its answers that packing may change. */
+  public double packingTolerance() {
+    return Math.min(Agreement.PACKING_TOLERANCE, agreement == null ? 1 : agreement.forPacking());
+  }
+
   public CallSite withModel(Model other) {
     return new CallSite(id, function, other, agreement, proxy);
   }

@@ -7,6 +7,7 @@ package dev.lanternfish.core.model;
  * @param sharedCalls rows answered by a request that another row caused
  * @param cacheHits rows answered from what an earlier statement stored
  * @param packsCutTo the fewest rows that failed checks have left in a pack, or 0 if none failed
+ * @param proxyAnswers rows answered by a learned proxy
  */
 public record CallStats(
     long calls,
@@ -17,7 +18,8 @@ public record CallStats(
     long inputTokens,
     long outputTokens,
     double cost,
-    int packsCutTo) {
+    int packsCutTo,
+    long proxyAnswers) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
 
   public CallStats(
@@ -29,7 +31,7 @@ public record CallStats(
       long inputTokens,
       long outputTokens,
       double cost) {
-    this(calls, retries, hedges, sharedCalls, cacheHits, inputTokens, outputTokens, cost, 0);
+    this(calls, retries, hedges, sharedCalls, cacheHits, inputTokens, outputTokens, cost, 0, 0);
   }
 
   public CallStats plus(CallStats other) {
@@ -44,7 +46,8 @@ public record CallStats(
         cost + other.cost,
         packsCutTo == 0 || other.packsCutTo == 0
             ? packsCutTo + other.packsCutTo
-            : Math.min(packsCutTo, other.packsCutTo));
+            : Math.min(packsCutTo, other.packsCutTo),
+        proxyAnswers + other.proxyAnswers);
   }
 
   public CallStats minus(CallStats other) {

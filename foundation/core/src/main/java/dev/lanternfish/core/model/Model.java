@@ -65,11 +65,12 @@ public record Model(
   public record Prices(double input, double cachedInput, double output, boolean stated) {}
 
   /**
-   * The URL and output cap that a model had in store format 1, where they were part of each
-   * answer's key. They stay in its keys whatever the model's present options are.
+   * What a model had in store format 1. The URL and output cap were part of each answer's key, and
+   * stay in its keys whatever the model's present options are. The pack's size was not, so answers
+   * of that size keep their keys.
    */
-  public record Origin(String url, int maxOutputTokens) {
-    public static final Origin NONE = new Origin("", 0);
+  public record Origin(String url, int maxOutputTokens, int packRows) {
+    public static final Origin NONE = new Origin("", 0, 1);
   }
 
   /** With the defaults of CREATE MODEL for the other options. */

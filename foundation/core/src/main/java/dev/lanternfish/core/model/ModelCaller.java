@@ -16,6 +16,9 @@ public interface ModelCaller extends AutoCloseable {
    */
   CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample);
 
+  /** Counts rows that needed no ask. */
+  void answeredByProxy(CallSite site, int rows);
+
   /** Races an ask that holds up a result, if hedging and the LIMIT's allowance permit. */
   void hedge(CompletableFuture<Answer> asked);
 

@@ -8,18 +8,26 @@ package dev.lanternfish.core.model;
  */
 public record ModelSettings(
     ErrorPolicy errorPolicy,
-    boolean cache,
+    Cache cache,
     boolean hedging,
     int subBatch,
     Budget budget,
     int run,
     boolean showRows) {
   public static final ModelSettings DEFAULT =
-      new ModelSettings(ErrorPolicy.ERROR, true, true, 16, Budget.UNLIMITED);
+      new ModelSettings(ErrorPolicy.ERROR, Cache.ON, true, 16, Budget.UNLIMITED);
 
   public ModelSettings(
-      ErrorPolicy errorPolicy, boolean cache, boolean hedging, int subBatch, Budget budget) {
+      ErrorPolicy errorPolicy, Cache cache, boolean hedging, int subBatch, Budget budget) {
     this(errorPolicy, cache, hedging, subBatch, budget, 0, false);
+  }
+
+  /** The use of the answers that earlier statements stored. */
+  public enum Cache {
+    ON,
+    OFF,
+    /** No call is made, and a row without a stored answer gets NULL. */
+    ONLY
   }
 
   public enum ErrorPolicy {

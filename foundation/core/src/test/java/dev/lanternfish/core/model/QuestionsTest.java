@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,17 @@ class QuestionsTest {
             2125334587,
             -160562346,
             674665788);
+  }
+
+  @Test
+  void eachSizeOfPackHasItsOwnAnswersAndAnUpgradedModelKeepsItsKeys() {
+    Model.Origin sixteen = new Model.Origin("http://old", 9, 16);
+
+    assertThat(Stream.of(1, 4, 16).map(rows -> packed(rows, Model.Origin.NONE)))
+        .doesNotHaveDuplicates();
+    assertThat(Stream.of(1, 4, 16).map(rows -> packed(rows, sixteen))).doesNotHaveDuplicates();
+    assertThat(packed(16, sixteen))
+        .isEqualTo(json("['http://old','quill',0.0,true,'COMPLETE','','null',9]"));
   }
 
   @Test
@@ -174,7 +187,21 @@ class QuestionsTest {
     return stored == null ? null : new String(stored, UTF_8);
   }
 
+  private static String packed(int rows, Model.Origin origin) {
+    ObjectNode model = Json.MAPPER.valueToTree(model(ModelFunction.COMPLETE));
+    model.put("packRows", rows).putPOJO("origin", origin);
+    return identity(Json.read(Json.write(model), Model.class), ModelFunction.COMPLETE);
+  }
+
   private static String identity(ModelFunction function, Object... arguments) {
+    return identity(model(function), function, arguments);
+  }
+
+  private static String identity(Model model, ModelFunction function, Object... arguments) {
+    return new String(AnswerIdentity.of(model, function.question(List.of(arguments))), UTF_8);
+  }
+
+  private static Model model(ModelFunction function) {
     var gateway =
         new Gateway(
             "main",
@@ -183,9 +210,7 @@ class QuestionsTest {
             null,
             Duration.ZERO,
             Gateway.Http.AUTO);
-    var model =
-        new Model("m", gateway, function.modelKind(), "quill", 1, 2, 0, 99, 1, Duration.ZERO, 0);
-    return new String(AnswerIdentity.of(model, function.question(List.of(arguments))), UTF_8);
+    return new Model("m", gateway, function.modelKind(), "quill", 1, 2, 0, 99, 1, Duration.ZERO, 0);
   }
 
   private static String json(String singleQuoted) {

@@ -32,10 +32,7 @@ final class CheckedPacks {
     this.account = account;
     this.random = random;
     tally = account.tally(site);
-    tolerance =
-        site.agreement() == null
-            ? PackCheck.TOLERANCE
-            : Math.min(PackCheck.TOLERANCE, site.agreement().forPacking());
+    tolerance = site.packingTolerance();
   }
 
   /** The check that a pack would be sent under. Null if the model does not pack. */

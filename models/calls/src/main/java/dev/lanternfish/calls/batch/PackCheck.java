@@ -8,9 +8,6 @@ package dev.lanternfish.calls.batch;
  * often as the packed one, so the difference between those counts is the harm that packing does.
  */
 final class PackCheck {
-  /** The share of answers that packing may be changing, as far as the counts can tell. */
-  static final double TOLERANCE = 0.02;
-
   private static final double DEVIATIONS_TO_TRUST = 2;
   private static final double DEVIATIONS_TO_REJECT = 2.8;
 

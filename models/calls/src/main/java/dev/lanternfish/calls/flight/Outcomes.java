@@ -11,8 +11,10 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayDeque;
@@ -39,6 +41,8 @@ final class Outcomes implements Flusher.Flushable {
   private static final int FIRST_SEARCHES = 256;
   private static final int MOST_SEARCHES = 16_384;
   private static final byte[] MARK = {1};
+  private static final Result NOT_STORED =
+      new Result.Failure(Answer.Reason.NOT_STORED, "model_cache is 'only'");
 
   /** Hears once what the store has. */
   interface Reader {
@@ -253,7 +257,7 @@ final class Outcomes implements Flusher.Flushable {
     if (stored.writer() == writer) {
       return Frame.Source.SHARED;
     }
-    if (!statement.models().cache()) {
+    if (statement.models().cache() == ModelSettings.Cache.OFF) {
       return stored.storedAtMillis() > startedAtMillis ? Frame.Source.SHARED : null;
     }
     long age = Math.max(0, loop.epochMillis() - stored.storedAtMillis());
@@ -317,6 +321,9 @@ final class Outcomes implements Flusher.Flushable {
           && question.shape().isAnswer(value.value())) {
         sawValue = true;
         reader.found(new Result.Value(value.value()), source);
+      } else if (statement.models().cache() == ModelSettings.Cache.ONLY) {
+        // Neither shared nor a hit.
+        reader.found(NOT_STORED, Frame.Source.PAID);
       } else {
         reader.missed();
       }

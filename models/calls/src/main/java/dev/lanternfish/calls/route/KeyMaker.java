@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
@@ -33,6 +34,10 @@ final class KeyMaker {
     MessageDigest hash = SHA_256.get();
     hash.update(Longs.toByteArray(Shelf.of(site.model()).id()));
     hash.update(AnswerIdentity.of(site.model(), question));
+    if (site.model().packRows() > 1 && site.packingTolerance() < Agreement.PACKING_TOLERANCE) {
+      // Answers whose packs passed a looser check would break this site's promise.
+      hash.update(("within " + site.packingTolerance()).getBytes(UTF_8));
+    }
     if (sampled) {
       hash.update((site.id() + " " + statement.id()).getBytes(UTF_8));
     } else if (site.model().sharing() == Model.Sharing.USER) {

@@ -106,6 +106,11 @@ final class SiteCaller implements PendingCall.Origin, Lane.Client {
   }
 
   /** Any thread. */
+  void answeredByProxy(int rows) {
+    services.loop().execute(() -> liveTally().answeredByProxy(rows));
+  }
+
+  /** Any thread. */
   long unsent() {
     return Math.max(0, asked.get() - underWay.get());
   }

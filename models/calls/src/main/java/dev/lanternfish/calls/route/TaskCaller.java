@@ -42,9 +42,7 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
 
   @Override
   public CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long sample) {
-    SiteCaller caller =
-        sites.computeIfAbsent(
-            site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
+    SiteCaller caller = callerAt(site);
     try {
       KeyMaker keys = caller.keys(arguments.subList(1, arguments.size()));
       Function<Slice, CompletableFuture<Answer>> ask = part -> ask(caller, keys, part, sample);
@@ -71,6 +69,16 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
           new Answer.RowFailure(Answer.Reason.INVALID_INPUT, "an empty text has no embedding"));
     }
     return caller.ask(keys, text, sample);
+  }
+
+  private SiteCaller callerAt(CallSite site) {
+    return sites.computeIfAbsent(
+        site.id(), _ -> new SiteCaller(services, statement, site, this, texts));
+  }
+
+  @Override
+  public void answeredByProxy(CallSite site, int rows) {
+    callerAt(site).answeredByProxy(rows);
   }
 
   @Override

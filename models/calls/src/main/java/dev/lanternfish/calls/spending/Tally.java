@@ -31,6 +31,7 @@ public final class Tally {
   private long outputTokens;
   private double cost;
   private int packsCutTo;
+  private long proxyAnswers;
   private long[] answersByLatency = {};
   private long usualMillis;
   private long hedgesDue;
@@ -51,6 +52,10 @@ public final class Tally {
       case SHARED -> sharedCalls.increment();
       case CACHED -> cacheHits.increment();
     }
+  }
+
+  public void answeredByProxy(int rows) {
+    proxyAnswers += rows;
   }
 
   public void watch(Supplier<Health> health) {
@@ -156,7 +161,8 @@ public final class Tally {
             inputTokens,
             outputTokens,
             cost,
-            packsCutTo);
+            packsCutTo,
+            proxyAnswers);
     return new Reports.Site(
         site.id(),
         site.model().name(),

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerShape;
 import java.util.List;
 import java.util.Random;
@@ -39,7 +40,7 @@ class PackCheckTest {
       Random random = new Random(seed);
       PackCheck check = new PackCheck(PACK);
       for (int row = 0; row < ROWS && !check.isRejected(); row += PACK) {
-        int audits = check.isTrusted(PackCheck.TOLERANCE) ? check.audits(PACK) : PACK;
+        int audits = check.isTrusted(Agreement.PACKING_TOLERANCE) ? check.audits(PACK) : PACK;
         for (int i = 0; i < PACK; i++) {
           boolean harmed = row >= onset && random.nextDouble() < harm;
           if (i < audits) {

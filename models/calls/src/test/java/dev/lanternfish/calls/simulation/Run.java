@@ -88,7 +88,13 @@ final class Run {
   Run start() {
     var settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL, true, hedging, 16, budget, resumes, false);
+            ModelSettings.ErrorPolicy.NULL,
+            ModelSettings.Cache.ON,
+            hedging,
+            16,
+            budget,
+            resumes,
+            false);
     context =
         new StatementContext(id, "coordinator", user, job, Instant.EPOCH, ZoneOffset.UTC, settings);
     model =

@@ -54,6 +54,7 @@ final class Asker {
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
     long growth = 0;
     boolean[] guessed = new boolean[questions.size()];
+    int[] guesses = new int[questions.size()];
     long[] tokens = new long[questions.size()];
     for (int position = 0; position < rows.size(); position++) {
       WaitingRow row = rows.get(position);
@@ -75,6 +76,7 @@ final class Asker {
           row.answers[i] = questions.get(i).guess(values);
           calls += row.answers[i] == null ? 1 : 0;
           guessed[i] = row.answers[i] != null;
+          guesses[i] += guessed[i] ? 1 : 0;
         }
       }
       inbox.expect(row, calls);
@@ -93,6 +95,11 @@ final class Asker {
       }
       growth += bytes - row.bytes;
       row.bytes = bytes;
+    }
+    for (int i = 0; i < guesses.length; i++) {
+      if (guesses[i] > 0) {
+        caller.answeredByProxy(questions.get(i).site(), guesses[i]);
+      }
     }
     double cost =
         IntStream.range(0, tokens.length).mapToDouble(i -> cost(questions.get(i), tokens[i])).sum();

@@ -274,7 +274,8 @@ final class CallOperator implements Operator {
       if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
         continue;
       }
-      if (settings.errorPolicy() == ModelSettings.ErrorPolicy.NULL) {
+      if (settings.errorPolicy() == ModelSettings.ErrorPolicy.NULL
+          || settings.cache() == ModelSettings.Cache.ONLY) {
         counters.failed(failure.reason());
         continue;
       }

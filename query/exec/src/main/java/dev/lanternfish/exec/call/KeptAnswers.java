@@ -96,6 +96,11 @@ public final class KeptAnswers {
     }
 
     @Override
+    public void answeredByProxy(CallSite site, int rows) {
+      caller.answeredByProxy(site, rows);
+    }
+
+    @Override
     public void hedge(CompletableFuture<Answer> asked) {
       caller.hedge(asked);
     }

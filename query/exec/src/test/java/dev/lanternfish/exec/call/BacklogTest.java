@@ -29,6 +29,9 @@ class BacklogTest {
         }
 
         @Override
+        public void answeredByProxy(CallSite site, int rows) {}
+
+        @Override
         public void hedge(CompletableFuture<Answer> asked) {}
 
         @Override

@@ -288,7 +288,11 @@ class CallOperatorTest {
   void theNullPolicyGivesNullAndTheReason() throws Exception {
     settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
+            ModelSettings.ErrorPolicy.NULL,
+            ModelSettings.Cache.ON,
+            true,
+            16,
+            ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "bad" : Long.toString(id);
     start(10, List.of(summarize(0, null, BODY)), List.of(2, 3), true, Limit.ALL);
     assertThat(task.readAll().subList(3, 5))
@@ -317,7 +321,11 @@ class CallOperatorTest {
   void aStatementFailureIsNotTurnedIntoNull() {
     settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL, true, true, 16, ModelSettings.Budget.UNLIMITED);
+            ModelSettings.ErrorPolicy.NULL,
+            ModelSettings.Cache.ON,
+            true,
+            16,
+            ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "fatal" : Long.toString(id);
     startSummaries(10, false);
     assertThatThrownBy(task::readAll).rootCause().hasMessage("bad key");

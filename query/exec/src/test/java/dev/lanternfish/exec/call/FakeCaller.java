@@ -92,6 +92,9 @@ final class FakeCaller implements ModelCaller {
   }
 
   @Override
+  public void answeredByProxy(CallSite site, int rows) {}
+
+  @Override
   public void hedge(CompletableFuture<Answer> asked) {}
 
   @Override

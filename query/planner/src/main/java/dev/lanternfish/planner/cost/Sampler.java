@@ -2,6 +2,7 @@ package dev.lanternfish.planner.cost;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.type.Values;
@@ -15,8 +16,10 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -24,13 +27,42 @@ import java.util.stream.Stream;
  * conditions that go together, and texts that repeat. It takes up to a few seconds.
  */
 public record Sampler(StatisticsSource source, StatementContext context) {
+  private static final int MOST_EXAMPLES = 4000;
+  private static final long MOST_EXAMPLE_BYTES = 8 << 20;
+
+  /** The values whose hashes are lowest, once mixed. */
+  private static final class Examples {
+    private record Example(List<?> values, long bytes) {}
+
+    private final NavigableMap<Integer, Example> kept = new TreeMap<>();
+    private int highest = Integer.MAX_VALUE;
+    private long keptBytes;
+
+    void offer(List<?> values, int hash, long bytes) {
+      int rank = Hashing.murmur3_32_fixed().hashInt(hash).asInt();
+      if (rank < highest && kept.putIfAbsent(rank, new Example(values, bytes)) == null) {
+        keptBytes += bytes;
+      }
+      while (kept.size() > MOST_EXAMPLES || keptBytes > MOST_EXAMPLE_BYTES) {
+        highest = kept.lastKey();
+        keptBytes -= kept.pollLastEntry().getValue().bytes;
+      }
+    }
+
+    List<List<?>> values() {
+      return kept.values().stream().<List<?>>map(Example::values).toList();
+    }
+  }
+
   /**
    * The sampled rows that passed.
    *
    * @param weight how many of the table's rows each stands for
    * @param values a hash of each one's values
+   * @param examples some of the different values, drawn evenly
    */
-  public record Tally(double weight, Multiset<Integer> values, double bytesPerRow) {
+  public record Tally(
+      double weight, Multiset<Integer> values, double bytesPerRow, List<List<?>> examples) {
     double shareNotIn(Tally other) {
       return (double) values.stream().filter(value -> !other.values.contains(value)).count()
           / Math.max(1, values.size());
@@ -89,6 +121,7 @@ public record Sampler(StatisticsSource source, StatementContext context) {
     }
     Multiset<Integer> hashes = HashMultiset.create();
     long[] bytes = {0};
+    Examples examples = new Examples();
     try {
       PageProcessor processor =
           new PageProcessor(
@@ -101,14 +134,22 @@ public record Sampler(StatisticsSource source, StatementContext context) {
               page -> {
                 for (List<?> row : Values.rows(Terms.types(values), processor.process(page))) {
                   if (row.stream().allMatch(Objects::nonNull)) {
-                    hashes.add(row.hashCode());
-                    bytes[0] += row.stream().mapToLong(value -> value.toString().length()).sum();
+                    int hash = row.hashCode();
+                    long size = row.stream().mapToLong(value -> value.toString().length()).sum();
+                    hashes.add(hash);
+                    bytes[0] += size;
+                    examples.offer(row, hash, size);
                   }
                 }
               });
       return Double.isNaN(weight)
           ? Optional.empty()
-          : Optional.of(new Tally(weight, hashes, (double) bytes[0] / Math.max(1, hashes.size())));
+          : Optional.of(
+              new Tally(
+                  weight,
+                  hashes,
+                  (double) bytes[0] / Math.max(1, hashes.size()),
+                  examples.values()));
     } catch (SqlException e) {
       // The statement itself may never reach the row that failed.
       return Optional.empty();

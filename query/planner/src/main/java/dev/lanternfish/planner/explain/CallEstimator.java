@@ -4,26 +4,40 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Sampler;
 import dev.lanternfish.planner.cost.Selectivity;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Estimates each call site without making a call. */
 public final class CallEstimator {
   private final Estimator estimator;
   private final Map<Integer, SiteEstimate> sites = new TreeMap<>();
 
-  private CallEstimator(Estimator estimator) {
+  private final Function<InputSample, OptionalDouble> storedShare;
+
+  private CallEstimator(Estimator estimator, Function<InputSample, OptionalDouble> storedShare) {
+    this.storedShare = storedShare;
     this.estimator = estimator;
   }
 
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
-    CallEstimator calls = new CallEstimator(estimator);
+    return estimate(rel, estimator, _ -> OptionalDouble.empty());
+  }
+
+  /**
+   * @param storedShare says how much of a sample has its answers stored, if it can
+   */
+  public static List<SiteEstimate> estimate(
+      Rel rel, Estimator estimator, Function<InputSample, OptionalDouble> storedShare) {
+    CallEstimator calls = new CallEstimator(estimator, storedShare);
     if (SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) {
       SharedQueries.relations(rel).forEach(each -> calls.visit(each, 1));
     }
@@ -70,8 +84,18 @@ public final class CallEstimator {
     boolean shared = call.site().model().reuseAnswers();
     Sampler.Tally tally = estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
     if (tally != null) {
-      return SiteEstimate.of(
-          call.site(), shared ? tally.distinct(share) : tally.rows() * share, tally.bytesPerRow());
+      SiteEstimate all =
+          SiteEstimate.of(
+              call.site(),
+              shared ? tally.distinct(share) : tally.rows() * share,
+              tally.bytesPerRow());
+      // Where only some rows reach the call, those need not be like the sample.
+      boolean known = shared && share == 1 && !tally.examples().isEmpty();
+      return known
+          ? all.withStored(
+              storedShare.apply(
+                  new InputSample(call.site(), Terms.types(call.arguments()), tally.examples())))
+          : all;
     }
     Estimate input = estimator.of(rel);
     double rows = input.of(call.arguments().getFirst()).isAlwaysNull() ? 0 : input.rows() * share;

@@ -30,15 +30,19 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
         lines.add("     " + notes.get(site.site().id()));
       }
     }
-    lines.add(
-        "  total: "
-            + usage(
-                sum(sites, SiteEstimate::calls),
-                sum(sites, SiteEstimate::inputTokens),
-                sum(sites, SiteEstimate::outputTokens),
-                sum(sites, SiteEstimate::cost))
-            + ", time at the quota "
-            + duration(secondsAtQuota()));
+    lines.add("  total: " + total(sites));
+    if (sites.stream().anyMatch(site -> site.storedShare().isPresent())) {
+      lines.add("Less the stored answers, by a sample of the inputs:");
+      for (SiteEstimate site : sites) {
+        lines.add(
+            label(site.site())
+                + (site.storedShare().isPresent()
+                    ? String.format(
+                        Locale.ROOT, "%.1f%% stored", 100 * site.storedShare().getAsDouble())
+                    : "not looked up"));
+      }
+      lines.add("  left: " + total(sites.stream().map(SiteEstimate::unstored).toList()));
+    }
     return lines;
   }
 
@@ -59,8 +63,18 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
     return lines;
   }
 
+  private static String total(List<SiteEstimate> sites) {
+    return usage(
+            sum(sites, SiteEstimate::calls),
+            sum(sites, SiteEstimate::inputTokens),
+            sum(sites, SiteEstimate::outputTokens),
+            sum(sites, SiteEstimate::cost))
+        + ", time at the quota "
+        + duration(secondsAtQuota(sites));
+  }
+
   /** Gateways work side by side, each at its tightest limit. */
-  private double secondsAtQuota() {
+  private static double secondsAtQuota(List<SiteEstimate> sites) {
     double longest = 0;
     for (var gateway :
         sites.stream()
@@ -110,7 +124,8 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes) {
             used.retries(),
             used.hedges(),
             used.sharedCalls(),
-            used.cacheHits());
+            used.cacheHits())
+        + (used.proxyAnswers() > 0 ? ", proxy answers " + used.proxyAnswers() : "");
   }
 
   private static String usage(double calls, double inputTokens, double outputTokens, double cost) {

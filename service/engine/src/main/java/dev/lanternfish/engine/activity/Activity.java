@@ -22,7 +22,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,12 +46,12 @@ public final class Activity {
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss_").withZone(ZoneOffset.UTC);
 
-  /**
-   * One plan that the statement has run. Its execution is let go once its figures are final.
-   *
-   * @param aside whether it only serves another, as a sample does, so that just its calls count
-   */
-  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats, boolean aside) {}
+  /** One plan that the statement has run. Its execution is let go once its figures are final. */
+  private record Run(PlannedQuery plan, Supplier<ExecutionStats> stats, Purpose purpose) {
+    boolean aside() {
+      return purpose.isAside();
+    }
+  }
 
   private final String id;
   private final String user;
@@ -170,8 +172,8 @@ public final class Activity {
   }
 
   /** Follows an execution until {@link #detach}. */
-  public void attach(PlannedQuery plan, Execution execution, boolean aside) {
-    runs.add(new Run(plan, execution::stats, aside));
+  public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
+    runs.add(new Run(plan, execution::stats, purpose));
     running = execution;
     waitingFor = null;
     if (cancelled.isDone()) {
@@ -186,7 +188,9 @@ public final class Activity {
       running = null;
       execution.close();
       ExecutionStats last = execution.stats();
-      runs.set(runs.size() - 1, new Run(runs.getLast().plan(), () -> last, runs.getLast().aside()));
+      runs.set(
+          runs.size() - 1, new Run(runs.getLast().plan(), () -> last, runs.getLast().purpose()));
+      runs.removeIf(run -> run.purpose().kind() == Purpose.Kind.LOOK_UP);
     }
   }
 
@@ -265,19 +269,24 @@ public final class Activity {
 
   /** What each call site has used, leaving out the earlier runs of a job. */
   public List<QueryInfo.SiteUsage> sites() {
-    List<QueryInfo.SiteUsage> sites = new ArrayList<>();
-    for (Run run : runs) {
+    // A proxy's samples count as their call site's.
+    Map<Object, QueryInfo.SiteUsage> sites = new LinkedHashMap<>();
+    for (Run run : runs.stream().sorted(Comparator.comparing(Run::aside)).toList()) {
       Map<Integer, CallStats> used = run.stats().get().callsBySite();
       for (CallSite site : run.plan().plan().callSites()) {
-        sites.add(
+        ProxyUse.Holder proxy = run.purpose().proxies().get(site.id());
+        sites.merge(
+            proxy == null ? sites.size() : proxy,
             new QueryInfo.SiteUsage(
                 sites.size(),
                 site.function().sqlName(),
                 site.model().name(),
-                used.getOrDefault(site.id(), CallStats.ZERO)));
+                used.getOrDefault(site.id(), CallStats.ZERO),
+                proxy == null ? ProxyUse.NONE : proxy.get()),
+            QueryInfo.SiteUsage::plus);
       }
     }
-    return sites;
+    return List.copyOf(sites.values());
   }
 
   /** The lines of the plans that have run, with their real figures so far. */

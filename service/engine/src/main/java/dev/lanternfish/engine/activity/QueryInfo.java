@@ -36,7 +36,12 @@ public record QueryInfo(
   }
 
   /** What one call site has used. */
-  public record SiteUsage(int site, String function, String model, CallStats stats) {}
+  public record SiteUsage(
+      int site, String function, String model, CallStats stats, ProxyUse proxy) {
+    SiteUsage plus(SiteUsage more) {
+      return new SiteUsage(site, function, model, stats.plus(more.stats), proxy);
+    }
+  }
 
   QueryInfo withoutPlan() {
     return new QueryInfo(

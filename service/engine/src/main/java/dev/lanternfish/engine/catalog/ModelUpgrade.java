@@ -12,8 +12,8 @@ import java.util.Locale;
 import java.util.Set;
 
 /**
- * Brings models to format 2. Each keeps the URL and cap that its stored answers' keys hold, and the
- * oldest of each kind, which was the default by position, is marked as such.
+ * Brings models to format 2. Each keeps what its stored answers' keys hold, and the oldest of each
+ * kind, which was the default by position, is marked as such.
  */
 final class ModelUpgrade {
   private ModelUpgrade() {}
@@ -30,7 +30,10 @@ final class ModelUpgrade {
       String gateway = Keyspace.GATEWAYS.key(options.path("gateway").asText());
       String url = old.get(gateway, ObjectNode.class).orElseThrow().path("url").asText();
       ObjectNode upgraded = model.deepCopy().without("position");
-      upgraded.putPOJO("origin", new Model.Origin(url, options.path("max_output_tokens").asInt()));
+      upgraded.putPOJO(
+          "origin",
+          new Model.Origin(
+              url, options.path("max_output_tokens").asInt(), options.path("pack_rows").asInt(1)));
       upgraded.put(
           "defaultOfKind", kinds.add(options.path("kind").asText("chat").toLowerCase(Locale.ROOT)));
       change = change.put(Keyspace.MODELS.key(model.path("name").asText()), upgraded);

@@ -8,6 +8,8 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.activity.ProxyUse;
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -25,7 +27,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Asks the real model a call site's question about sampled texts, as a query of its own. */
-record ModelTeacher(ProxySite.Eligible eligible, Passes passes, Runnable cancelCheck)
+record ModelTeacher(ProxySite.Eligible eligible, Passes passes, ProxyUse.Holder use)
     implements Learner.Teacher {
   private static final String SOURCE = "the proxy's sample";
   private static final List<SqlType> TYPES = List.of(SqlType.BIGINT, SqlType.TEXT);
@@ -36,7 +38,7 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, Runnable cancelC
   }
 
   @Override
-  public int[] ask(List<Slice> texts) {
+  public void ask(List<Slice> texts, Learner.Answers answers) {
     List<List<Object>> rows =
         IntStream.range(0, texts.size())
             .mapToObj(i -> List.<Object>of((long) i, texts.get(i)))
@@ -46,18 +48,18 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, Runnable cancelC
             Lists.partition(rows, PAGE_ROWS).iterator(), part -> Values.page(TYPES, part));
     List<?> labels = labels();
     SqlType type = eligible.site().function().resultType();
-    int[] answers = new int[texts.size()];
     passes.run(
         passes.plan(query()),
         Map.of(SOURCE, pages),
+        new Purpose(Purpose.Kind.SAMPLE, Map.of(0, use)),
         page -> {
           for (int position = 0; position < page.getPositionCount(); position++) {
             Object answer = Values.read(type, page.getBlock(1), position);
-            answers[(int) BIGINT.getLong(page.getBlock(0), position)] =
-                answer == null ? Learner.FAILED : labels.indexOf(answer);
+            answers.accept(
+                (int) BIGINT.getLong(page.getBlock(0), position),
+                answer == null ? Learner.FAILED : labels.indexOf(answer));
           }
         });
-    return answers;
   }
 
   private Query query() {
@@ -78,6 +80,6 @@ record ModelTeacher(ProxySite.Eligible eligible, Passes passes, Runnable cancelC
 
   @Override
   public void checkNotCancelled() {
-    cancelCheck.run();
+    passes.checkNotCancelled();
   }
 }

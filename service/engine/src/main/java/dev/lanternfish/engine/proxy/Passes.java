@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.proxy;
 
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import io.trino.spi.Page;
@@ -14,5 +15,16 @@ public interface Passes {
   /**
    * @param inputs the rows of the sources that only this query has, by name
    */
-  void run(PlannedQuery plan, Map<String, Iterator<Page>> inputs, Consumer<Page> rows);
+  void run(
+      PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose, Consumer<Page> rows);
+
+  /** Runs a plan that makes no call. */
+  default void run(PlannedQuery plan, Consumer<Page> rows) {
+    run(plan, Map.of(), new Purpose(Purpose.Kind.SAMPLE, Map.of()), rows);
+  }
+
+  /** Any thread may call it. */
+  void checkNotCancelled();
+
+  boolean mayCall();
 }

@@ -12,7 +12,6 @@ import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
-import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.Proxy;
 import dev.lanternfish.store.ObjectStore;
@@ -43,16 +42,25 @@ public final class ProxyStore {
   /**
    * @param calibrated whether it is for the very rows that were asked for
    */
-  record Stored(String key, Proxy proxy, boolean calibrated, boolean audited) {}
+  record Stored(String key, Proxy proxy, boolean calibrated, boolean audited) {
+    /** The end of its key. */
+    String id() {
+      return key.substring(key.lastIndexOf('-') + 1);
+    }
+  }
 
   public ProxyStore(ObjectStore store) {
     this.store = store;
   }
 
-  /** The first proxy for these rows, or else the newest for the same question. */
-  Optional<Stored> find(ProxySite.Eligible site, String user) {
+  /**
+   * The first proxy for these rows, or else the newest for the same question.
+   *
+   * @param now the statement's, so that a job's proxy does not expire between its runs
+   */
+  Optional<Stored> find(ProxySite.Eligible site, String user, Instant now) {
     List<ObjectStore.Listed> all = store.list(folder(site, user));
-    Instant oldest = Instant.now().minus(site.site().model().cacheTtl());
+    Instant oldest = now.minus(site.site().model().cacheTtl());
     List<ObjectStore.Listed> proxies =
         all.stream()
             .filter(each -> !each.key().endsWith(AUDITED) && each.modified().isAfter(oldest))
@@ -135,13 +143,10 @@ public final class ProxyStore {
   }
 
   private static String prefix(ProxySite.Eligible site, String user) {
-    List<?> rows =
-        site.sample().apply(1).plan().fragments().stream()
-            .map(Fragment::root)
-            .map(Json::write)
-            .toList();
     return folder(site, user)
-        + hash(rows, Json.write(requireNonNull(site.site().agreement())))
+        + hash(
+            site.texts().stream().map(Json::write).toList(),
+            Json.write(requireNonNull(site.site().agreement())))
         + "-";
   }
 

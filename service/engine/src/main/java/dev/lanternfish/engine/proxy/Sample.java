@@ -8,7 +8,6 @@ import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.SampleSize;
 import io.airlift.slice.Slice;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -47,7 +46,7 @@ record Sample(long rows, List<Slice> texts, SampleSize size) {
 
   static long count(ProxySite.Eligible site, Passes passes) {
     long[] rows = {0};
-    passes.run(site.count(), Map.of(), page -> rows[0] = BIGINT.getLong(page.getBlock(0), 0));
+    passes.run(site.count(), page -> rows[0] = BIGINT.getLong(page.getBlock(0), 0));
     return rows[0];
   }
 
@@ -58,7 +57,6 @@ record Sample(long rows, List<Slice> texts, SampleSize size) {
     Reservoir reservoir = new Reservoir();
     passes.run(
         site.sample().apply(share),
-        Map.of(),
         page -> {
           for (int position = 0; position < page.getPositionCount(); position++) {
             reservoir.offer(VARBINARY.getSlice(page.getBlock(0), position));

@@ -8,12 +8,15 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.engine.activity.ProxyUse;
+import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.Learner;
 import dev.lanternfish.proxy.SampleSize;
 import io.airlift.slice.Slice;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds or learns a plan's proxies before it runs, and audits them once it has. */
@@ -45,21 +49,22 @@ public final class StatementProxies {
 
   private final ProxyStore store;
   private final Passes passes;
-  private final String user;
-  private final Runnable cancelCheck;
+  private final Supplier<String> user;
+  private final Instant now;
   private final Consumer<String> remarks;
+  private final Map<Integer, ProxyUse.Holder> uses = new HashMap<>();
   private final List<Unaudited> unaudited = new ArrayList<>();
 
   public StatementProxies(
       ProxyStore store,
       Passes passes,
-      String user,
-      Runnable cancelCheck,
+      Supplier<String> user,
+      Instant now,
       Consumer<String> remarks) {
     this.store = store;
     this.passes = passes;
     this.user = user;
-    this.cancelCheck = cancelCheck;
+    this.now = now;
     this.remarks = remarks;
   }
 
@@ -72,10 +77,38 @@ public final class StatementProxies {
       } else if (obtain((ProxySite.Eligible) site).orElse(null)
           instanceof ProxyStore.Stored found) {
         keys.put(site.site().id(), found.key());
-        remark(site, "its proxy leaves about %.0f%% of the rows to the model", percent(found));
+        announce((ProxySite.Eligible) site, found);
       }
     }
     return plan.withProxies(keys);
+  }
+
+  /** That of the statement's own plan. */
+  public Purpose purpose() {
+    return new Purpose(Purpose.Kind.RESULT, Map.copyOf(uses));
+  }
+
+  private void announce(ProxySite.Eligible site, ProxyStore.Stored stored) {
+    Agreement promised = requireNonNull(site.site().agreement());
+    List<?> labels = teacher(site).labels();
+    List<String> unpromised =
+        IntStream.range(0, labels.size())
+            .filter(label -> promised.eachLabel() > 0 && !stored.proxy().promises(label))
+            .mapToObj(label -> labels.get(label).toString())
+            .toList();
+    use(site).found(stored.id(), unpromised);
+    remark(
+        site,
+        "its proxy %s leaves about %.0f%% of the rows to the model, for agreement %s%s%s",
+        stored.id(),
+        percent(stored),
+        promised.allRows(),
+        promised.eachLabel() > 0 ? " and label_agreement " + promised.eachLabel() : "",
+        unpromised.isEmpty() ? "" : ", but for the rare labels " + unpromised);
+  }
+
+  private ProxyUse.Holder use(ProxySite site) {
+    return uses.computeIfAbsent(site.site().id(), _ -> new ProxyUse.Holder());
   }
 
   /** What EXPLAIN says of them. It makes no call. */
@@ -83,7 +116,7 @@ public final class StatementProxies {
     for (ProxySite site : plan.proxySites()) {
       if (obstacle(site) instanceof String reason) {
         asksAll(site, reason);
-      } else if (store.find((ProxySite.Eligible) site, user).orElse(null)
+      } else if (store.find((ProxySite.Eligible) site, user.get(), now).orElse(null)
           instanceof ProxyStore.Stored found) {
         remark(site, "its stored proxy left %.0f%% of the rows to the model", percent(found));
       } else {
@@ -98,7 +131,10 @@ public final class StatementProxies {
     }
   }
 
-  /** Call it after the plan has run, and before its rows count. */
+  /**
+   * Call it after the plan has run, and before its rows count. The plan has asked about the audit's
+   * rows already, unless the proxy is an earlier run's.
+   */
   public void audit() {
     for (Unaudited each : unaudited) {
       ProxySite.Eligible site = each.site;
@@ -113,8 +149,10 @@ public final class StatementProxies {
               "differed from the model on %,d of %,d audited rows",
               audit.errors(),
               audit.rows());
+      use(site).audited(audit.rows(), audit.errors());
       if (audit.refuted()) {
-        store.refute(site, user);
+        uses.values().forEach(use -> use.fellBack("an audit refuted the proxy of " + name(site)));
+        store.refute(site, user.get());
         throw new Refuted(
             name(site) + ": its proxy " + result + ", which breaks its promise, and was dropped");
       }
@@ -127,6 +165,7 @@ public final class StatementProxies {
   private @Nullable String obstacle(ProxySite site) {
     return switch (site) {
       case ProxySite.Ineligible ineligible -> ineligible.reason();
+      case ProxySite.Eligible _ when !passes.mayCall() -> "model_cache is 'only'";
       case ProxySite.Eligible eligible -> {
         int labels = teacher(eligible).labels().size();
         yield labels < 2 || labels > Learner.MOST_LABELS
@@ -137,7 +176,7 @@ public final class StatementProxies {
   }
 
   private Optional<ProxyStore.Stored> obtain(ProxySite.Eligible site) {
-    ProxyStore.Stored found = store.find(site, user).orElse(null);
+    ProxyStore.Stored found = store.find(site, user.get(), now).orElse(null);
     if (found != null && found.calibrated()) {
       if (!found.audited()) {
         unaudited.add(new Unaudited(site, found, null));
@@ -161,7 +200,7 @@ public final class StatementProxies {
     Optional<ProxyStore.Stored> stored =
         learner(site)
             .learn(sample.texts(), sample.size(), earlier == null ? null : earlier.proxy())
-            .map(proxy -> store.add(site, user, proxy));
+            .map(proxy -> store.add(site, user.get(), proxy.auditing(sample.forAudit())));
     stored.ifPresentOrElse(
         proxy -> unaudited.add(new Unaudited(site, proxy, sample.forAudit())),
         () -> asksAll(site, "its answers cannot be learned from the words of the texts"));
@@ -170,7 +209,7 @@ public final class StatementProxies {
 
   private <T> T inTurn(Supplier<T> sampling) {
     while (!Uninterruptibles.tryAcquireUninterruptibly(SAMPLING, Duration.ofMillis(200))) {
-      cancelCheck.run();
+      passes.checkNotCancelled();
     }
     try {
       return sampling.get();
@@ -180,7 +219,7 @@ public final class StatementProxies {
   }
 
   private ModelTeacher teacher(ProxySite.Eligible site) {
-    return new ModelTeacher(site, passes, cancelCheck);
+    return new ModelTeacher(site, passes, use(site));
   }
 
   private Learner learner(ProxySite.Eligible site) {
@@ -204,6 +243,7 @@ public final class StatementProxies {
   }
 
   private void asksAll(ProxySite site, String reason) {
+    use(site).fellBack(reason);
     remark(site, "the model is asked about every row, since %s", reason);
   }
 

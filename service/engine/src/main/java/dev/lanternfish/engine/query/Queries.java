@@ -1,24 +1,12 @@
 package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
-import dev.lanternfish.engine.activity.Activity;
-import dev.lanternfish.engine.proxy.Passes;
-import dev.lanternfish.engine.proxy.StatementProxies;
-import dev.lanternfish.engine.settings.Setting;
-import dev.lanternfish.engine.system.BuiltInTables;
-import dev.lanternfish.plan.DistributedPlan;
-import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.scheduler.CoordinatorRows;
-import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.sql.Binder;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -27,25 +15,22 @@ import dev.lanternfish.tables.WrittenFile;
 import io.airlift.slice.Slice;
 import io.trino.spi.Page;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds, plans and runs the queries of one statement. */
 public final class Queries {
-  private static final int BULK_ROWS = 1000;
-  private static final int NOTABLE_SECONDS = 3;
-
   private final Scope scope;
+  private final Executions executions;
+  private final ProxiedQueries proxied;
 
   public Queries(Scope scope) {
     this.scope = scope;
+    executions = new Executions(scope);
+    proxied = new ProxiedQueries(scope, executions);
   }
 
   public Binder binder() {
@@ -76,7 +61,7 @@ public final class Queries {
 
   /** Runs a query for its pages. */
   RowStream stream(Query query) {
-    return start(plan(query, null, Long.MAX_VALUE), Map.of());
+    return proxied.stream(plan(query, null, Long.MAX_VALUE), Map.of());
   }
 
   /**
@@ -85,18 +70,13 @@ public final class Queries {
   public Result.Rows select(DataStatement.Query query, long rowLimit) {
     var bound = (BoundStatement.Rows) bind(query);
     return new Result.Rows(
-        bound.columns(), start(plan(bound.query(), null, rowLimit), Map.of()), "SELECT %d");
+        bound.columns(),
+        proxied.stream(plan(bound.query(), null, rowLimit), Map.of()),
+        "SELECT %d");
   }
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
-    long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
-    try (var _ = scope.activity().effort()) {
-      return scope
-          .services()
-          .planner()
-          .withSmallTables(smallRows)
-          .plan(query, scope.context(), target, rowLimit);
-    }
+    return executions.plan(query, target, rowLimit);
   }
 
   /** Runs a query to its end, and returns its rows, of which there must be few. */
@@ -107,16 +87,9 @@ public final class Queries {
   private List<List<@Nullable Object>> collect(
       PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     List<SqlType> types = plan.plan().root().root().types();
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    Consumer<Page> keep = page -> rows.addAll(Values.rows(types, page));
-    try {
-      start(plan, inputs).forEach(keep);
-    } catch (StatementProxies.Refuted refuted) {
-      scope.remark(refuted.getMessage() + "; starting again without it");
-      rows.clear();
-      execute(plan, inputs, false).forEach(keep);
-    }
-    return rows;
+    return proxied.collect(plan, inputs).stream()
+        .flatMap(page -> Values.rows(types, page).stream())
+        .toList();
   }
 
   /**
@@ -135,99 +108,8 @@ public final class Queries {
 
   /** The plan with its estimates, for which it reads samples of the tables. */
   List<String> explain(PlannedQuery plan) {
-    return proxied().explain(plan);
-  }
-
-  private RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
-    return proxied().start(plan, ready -> execute(ready, inputs, false));
-  }
-
-  private ProxiedQueries proxied() {
-    return new ProxiedQueries(
-        scope,
-        new Passes() {
-          @Override
-          public PlannedQuery plan(Query query) {
-            return Queries.this.plan(query, null, Long.MAX_VALUE);
-          }
-
-          @Override
-          public void run(
-              PlannedQuery plan, Map<String, Iterator<Page>> inputs, Consumer<Page> rows) {
-            execute(plan, inputs, true).forEach(rows);
-          }
-        });
-  }
-
-  /**
-   * @param aside whether the plan only serves another, so that a job keeps no pieces of it
-   */
-  private RowStream execute(PlannedQuery plan, Map<String, Iterator<Page>> inputs, boolean aside) {
-    Activity activity = scope.activity();
-    if (!plan.plan().callSites().isEmpty()) {
-      scope.services().limits().admit(activity);
-    }
-    Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
-    CoordinatorRows rows =
-        source ->
-            requireNonNullElseGet(
-                inputs.get(source.name()),
-                () -> Iterators.singletonIterator(builtIn.get(source.name())));
-    Execution execution =
-        scope
-            .services()
-            .runner()
-            .start(
-                plan.plan(),
-                scope.context(),
-                rows,
-                aside ? scope.caller()::isFresh : scope.caller());
-    activity.attach(plan, execution, aside);
-    return new RowStream() {
-      private boolean paced;
-
-      @Override
-      public @Nullable Page next() {
-        Page page = execution.nextPage();
-        if (page == null) {
-          activity.detach();
-          long seconds = execution.slackWait().toSeconds();
-          if (seconds >= NOTABLE_SECONDS) {
-            scope.remark(
-                "for %d s, the LIMIT's bound on spare calls kept this query from asking about more rows at once; a larger model_sub_batch makes it faster"
-                    .formatted(seconds));
-          }
-        }
-        return page;
-      }
-
-      @Override
-      public void want(long totalRows) {
-        // Pacing also narrows the exchanges, which would only slow a bulk read of plain rows.
-        paced = paced || totalRows < BULK_ROWS || !plan.plan().callSites().isEmpty();
-        if (paced) {
-          execution.want(totalRows);
-        }
-      }
-    };
-  }
-
-  /**
-   * Read up front, since the transaction is for one thread and a cursor may outlive its snapshot.
-   */
-  private Map<String, Page> readBuiltInTables(DistributedPlan plan, Set<String> otherSources) {
-    Map<String, Set<Integer>> columns = new HashMap<>();
-    plan.fragments().stream()
-        .flatMap(fragment -> fragment.scan().stream())
-        .filter(scan -> scan.source() instanceof ScanSource.Coordinator)
-        .forEach(
-            scan ->
-                columns
-                    .computeIfAbsent(scan.source().name(), _ -> new HashSet<>())
-                    .addAll(scan.columns()));
-    columns.keySet().removeAll(otherSources);
-    return Maps.toMap(
-        columns.keySet(),
-        name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
+    List<String> lines = new ArrayList<>(plan.explain(new StoredAnswers(scope, executions)::share));
+    lines.addAll(proxied.explain(plan));
+    return lines;
   }
 }

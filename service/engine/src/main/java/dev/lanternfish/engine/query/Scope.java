@@ -106,6 +106,10 @@ public record Scope(
 
   /** What the nodes are told about the statement, with the budgets that it has left. */
   public StatementContext context() {
+    return context(caller.settings().models().cache());
+  }
+
+  StatementContext context(ModelSettings.Cache cache) {
     Settings settings = caller.settings();
     ModelSettings models = settings.models();
     return new StatementContext(
@@ -117,7 +121,7 @@ public record Scope(
         settings.timeZone(),
         new ModelSettings(
             models.errorPolicy(),
-            models.cache(),
+            cache,
             models.hedging(),
             models.subBatch(),
             remaining(models.budget()),

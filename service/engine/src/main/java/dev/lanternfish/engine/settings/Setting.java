@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings that SET and SHOW know. A setting without a parser cannot be changed. */
 public enum Setting {
   MODEL_ERROR_POLICY("model_error_policy", "error", SettingValues.oneOf("error", "null")),
-  MODEL_CACHE("model_cache", "on", SettingValues::onOff),
+  MODEL_CACHE("model_cache", "on", SettingValues::onOffOrOnly),
   MODEL_HEDGING("model_hedging", "on", SettingValues::onOff),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
   MAX_MODEL_CALLS("max_model_calls", "none", SettingValues.orNone(SettingValues.count())),

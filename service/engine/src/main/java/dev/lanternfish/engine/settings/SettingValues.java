@@ -63,6 +63,10 @@ final class SettingValues {
     };
   }
 
+  static String onOffOrOnly(String value) {
+    return value.equalsIgnoreCase("only") ? "only" : onOff(value);
+  }
+
   static String duration(String value) {
     return Quantities.print(Quantities.duration(value, ChronoUnit.MILLIS));
   }

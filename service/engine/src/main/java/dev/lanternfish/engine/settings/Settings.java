@@ -84,7 +84,7 @@ public record Settings(Map<Setting, String> values) {
     var unlimited = ModelSettings.Budget.UNLIMITED;
     return new ModelSettings(
         ModelSettings.ErrorPolicy.valueOf(get(Setting.MODEL_ERROR_POLICY).toUpperCase(Locale.ROOT)),
-        isOn(Setting.MODEL_CACHE),
+        ModelSettings.Cache.valueOf(get(Setting.MODEL_CACHE).toUpperCase(Locale.ROOT)),
         isOn(Setting.MODEL_HEDGING),
         Integer.parseInt(get(Setting.MODEL_SUB_BATCH)),
         new ModelSettings.Budget(

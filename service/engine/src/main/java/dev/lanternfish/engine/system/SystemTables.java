@@ -163,7 +163,16 @@ final class SystemTables {
         .integer("site", site -> site.usage().site())
         .text("function", site -> site.usage().function())
         .text("model", site -> site.usage().model())
-        .calls(site -> site.usage().stats());
+        .calls(site -> site.usage().stats())
+        .text("proxy_id", site -> site.usage().proxy().id())
+        .bigint("proxy_answers", site -> site.usage().stats().proxyAnswers())
+        .integer("audited_rows", site -> site.usage().proxy().auditedRows())
+        .integer("audit_errors", site -> site.usage().proxy().auditErrors())
+        .text("proxy_fallback", site -> site.usage().proxy().fallback())
+        .text(
+            "unpromised_labels",
+            site ->
+                Strings.emptyToNull(String.join(", ", site.usage().proxy().unpromisedLabels())));
   }
 
   private static BuiltInTable<Node> nodes() {

@@ -59,6 +59,10 @@ class SettingsTest {
     assertThat(submitted.withPolicyAndBudgetsOf(resuming).models())
         .isEqualTo(
             new ModelSettings(
-                ModelSettings.ErrorPolicy.NULL, false, true, 16, ModelSettings.Budget.UNLIMITED));
+                ModelSettings.ErrorPolicy.NULL,
+                ModelSettings.Cache.OFF,
+                true,
+                16,
+                ModelSettings.Budget.UNLIMITED));
   }
 }

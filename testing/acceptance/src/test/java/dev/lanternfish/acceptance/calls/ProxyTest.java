@@ -13,11 +13,15 @@ import dev.lanternfish.cluster.Member.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -108,6 +112,22 @@ class ProxyTest {
                 "SELECT 1 FROM marked GROUP BY body HAVING count(DISTINCT label || source) > 1"))
         .isEmpty();
 
+    assertThat(
+            sql.rows(
+                """
+                SELECT proxy_id IS NOT NULL, proxy_answers, calls, audited_rows, audit_errors < 40, proxy_fallback
+                FROM system.call_sites JOIN (SELECT query_id FROM system.queries WHERE sql LIKE 'CREATE TABLE marked%') q USING (query_id)"""))
+        .containsExactly(
+            Arrays.asList(
+                "t",
+                sql.rows("SELECT count(*) FROM marked WHERE source = 'proxy'")
+                    .getFirst()
+                    .getFirst(),
+                "" + CLUSTER.gateway().stats().arrivals,
+                "200",
+                "t",
+                null));
+
     String differing =
         "SELECT count(*) FROM marked WHERE source = '%s' AND label <> ai_classify(body, ARRAY['a', 'b', 'c'])";
     CLUSTER.gateway().reset();
@@ -125,6 +145,9 @@ class ProxyTest {
         .containsExactly(List.of("model"));
     assertThat((double) CLUSTER.gateway().stats().arrivals)
         .isEqualTo(sql.number("SELECT count(DISTINCT body) FROM tickets"));
+    assertThat(
+            sql.rows("SELECT proxy_fallback FROM system.call_sites WHERE function = 'ai_filter'"))
+        .contains(List.of("its answers cannot be learned from the words of the texts"));
   }
 
   @Test
@@ -176,6 +199,42 @@ class ProxyTest {
 
     sql.run("CLEAR MODEL CACHE");
     assertThat(storedProxies()).isEmpty();
+  }
+
+  @Test
+  void aRevokeStopsTheSampleAndLeavesNoProxy() throws Exception {
+    sql.run(
+        "CREATE USER bo PASSWORD 'a long passphrase'; GRANT SELECT ON tickets TO bo; GRANT USAGE ON MODEL small TO bo");
+    CLUSTER.gateway().configure(Map.of("stalled", true));
+    try (Sql bo =
+        new Sql(
+            DriverManager.getConnection(
+                sql.connection().getMetaData().getURL(), "bo", "a long passphrase"))) {
+      var query = new FutureTask<>(() -> bo.rows("SELECT count(%s) FROM tickets".formatted(LABEL)));
+      Thread.startVirtualThread(query);
+      await().atMost(Duration.ofMinutes(1)).until(() -> CLUSTER.gateway().stats().inFlight > 0);
+      sql.run("REVOKE SELECT ON tickets FROM bo");
+
+      assertThatThrownBy(query::get).hasMessageContaining("permission denied");
+    } finally {
+      CLUSTER.gateway().configure(Map.of("stalled", false));
+    }
+    assertThat(storedProxies()).isEmpty();
+  }
+
+  @Test
+  void aProxyOutlastsAClockThatStepsBackAndExpiresByOneThatStepsAhead() throws Exception {
+    String query = "SELECT count(%s) FROM tickets".formatted(LABEL);
+    sql.run(query);
+    Path file = storedProxies().getFirst();
+
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(Duration.ofDays(400))));
+    CLUSTER.gateway().reset();
+    assertThat(sql.number(query)).isEqualTo(ROWS);
+    assertThat(CLUSTER.gateway().stats().arrivals).isZero();
+
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(400))));
+    assertThat(explain(query)).contains("a proxy will be learned");
   }
 
   @Test

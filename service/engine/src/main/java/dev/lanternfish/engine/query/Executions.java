@@ -1,0 +1,118 @@
+package dev.lanternfish.engine.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.engine.settings.Setting;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.plan.DistributedPlan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.CoordinatorRows;
+import dev.lanternfish.scheduler.Execution;
+import io.trino.spi.Page;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a statement's queries, and starts each plan as it is, under the statement's cancel. */
+record Executions(Scope scope) {
+  private static final int BULK_ROWS = 1000;
+  private static final int NOTABLE_SECONDS = 3;
+
+  PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
+    long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
+    try (var _ = scope.activity().effort()) {
+      return scope
+          .services()
+          .planner()
+          .withSmallTables(smallRows)
+          .plan(query, scope.context(), target, rowLimit);
+    }
+  }
+
+  /**
+   * @param inputs the rows of the sources that only this plan has, by name
+   */
+  RowStream start(PlannedQuery plan, Map<String, Iterator<Page>> inputs, Purpose purpose) {
+    boolean asks = !plan.plan().callSites().isEmpty();
+    boolean looksUp = purpose.kind() == Purpose.Kind.LOOK_UP;
+    if (asks && !looksUp) {
+      scope.services().limits().admit(scope.activity());
+    }
+    Map<String, Page> builtIn = readBuiltInTables(plan.plan(), inputs.keySet());
+    CoordinatorRows rows =
+        source ->
+            requireNonNullElseGet(
+                inputs.get(source.name()),
+                () -> Iterators.singletonIterator(builtIn.get(source.name())));
+    Execution execution =
+        scope
+            .services()
+            .runner()
+            .start(
+                plan.plan(),
+                looksUp ? scope.context(ModelSettings.Cache.ONLY) : scope.context(),
+                rows,
+                purpose.isAside() ? scope.caller()::isFresh : scope.caller());
+    scope.activity().attach(plan, execution, purpose);
+    return new RowStream() {
+      private boolean paced;
+
+      @Override
+      public @Nullable Page next() {
+        Page page = execution.nextPage();
+        if (page == null) {
+          scope.activity().detach();
+          remarkOnSlack(execution.slackWait().toSeconds());
+        }
+        return page;
+      }
+
+      @Override
+      public void want(long totalRows) {
+        // Pacing also narrows the exchanges, which would only slow a bulk read of plain rows.
+        paced = paced || totalRows < BULK_ROWS || asks;
+        if (paced) {
+          execution.want(totalRows);
+        }
+      }
+    };
+  }
+
+  private void remarkOnSlack(long seconds) {
+    if (seconds >= NOTABLE_SECONDS) {
+      scope.remark(
+          "for %d s, the LIMIT's bound on spare calls kept this query from asking about more rows at once; a larger model_sub_batch makes it faster"
+              .formatted(seconds));
+    }
+  }
+
+  /**
+   * Read up front, since the transaction is for one thread and a cursor may outlive its snapshot.
+   */
+  private Map<String, Page> readBuiltInTables(DistributedPlan plan, Set<String> otherSources) {
+    Map<String, Set<Integer>> columns = new HashMap<>();
+    plan.fragments().stream()
+        .flatMap(fragment -> fragment.scan().stream())
+        .filter(scan -> scan.source() instanceof ScanSource.Coordinator)
+        .forEach(
+            scan ->
+                columns
+                    .computeIfAbsent(scan.source().name(), _ -> new HashSet<>())
+                    .addAll(scan.columns()));
+    columns.keySet().removeAll(otherSources);
+    return Maps.toMap(
+        columns.keySet(),
+        name -> BuiltInTables.read(name, scope, requireNonNull(columns.get(name))));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.lanternfish.engine.query;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.engine.activity.Purpose;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.explain.InputSample;
+import io.trino.spi.Page;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+
+/** For EXPLAIN, looks up a sample of a call site's inputs among the stored answers. */
+record StoredAnswers(Scope scope, Executions executions) {
+  private static final String SOURCE = "the sampled inputs";
+  private static final int PAGE_ROWS = 256;
+
+  /** Empty if the statement would use none, or if the workers cannot tell now. */
+  OptionalDouble share(InputSample sample) {
+    if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF) {
+      return OptionalDouble.empty();
+    }
+    Iterator<Page> pages =
+        Lists.partition(sample.arguments(), PAGE_ROWS).stream()
+            .map(rows -> Values.page(sample.types(), rows))
+            .iterator();
+    long[] stored = {0};
+    try {
+      executions
+          .start(
+              executions.plan(query(sample), null, Long.MAX_VALUE),
+              Map.of(SOURCE, pages),
+              Purpose.LOOK_UP)
+          .forEach(
+              page ->
+                  stored[0] +=
+                      IntStream.range(0, page.getPositionCount())
+                          .filter(row -> !page.getBlock(0).isNull(row))
+                          .count());
+    } catch (SqlException _) {
+      scope.activity().detach();
+      scope.activity().checkNotCancelled();
+      return OptionalDouble.empty();
+    }
+    return OptionalDouble.of((double) stored[0] / sample.arguments().size());
+  }
+
+  private static Query query(InputSample sample) {
+    CallSite site = sample.site();
+    List<SqlType> types = sample.types();
+    List<Integer> positions = IntStream.range(0, types.size()).boxed().toList();
+    List<Column> columns = positions.stream().map(i -> new Column("a" + i, types.get(i))).toList();
+    List<Variable> arguments =
+        columns.stream().map(column -> new Variable(column.name(), column.type())).toList();
+    return new Query(
+        new Rel.Scan(new ScanSource.Coordinator(SOURCE, columns), arguments, positions),
+        List.of(
+            new Term.ModelAnswer(
+                site.function(), site.model(), List.copyOf(arguments), 0, site.agreement())));
+  }
+}
