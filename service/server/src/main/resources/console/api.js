@@ -1,7 +1,7 @@
 // Calls to the coordinator, and the sign-in that they carry.
 
 const MAX_REQUEST_BYTES = 2 ** 20;
-const PATIENCE_MILLIS = { "sign-in": 30_000, overview: 6000, other: 15_000 };
+const PATIENCE_MILLIS = { "sign-in": 30_000, overview: 6000, history: 60_000, other: 15_000 };
 
 /** The call got no answer, so it may or may not have been acted on. */
 export class Unanswered extends Error {}

@@ -4,7 +4,7 @@ import { call, forgetUser } from "./api.js";
 import { element, find, megabytes, number, records, show, sleep, table, usageColumns } from "./elements.js";
 import { gatewaySections } from "./gateways.js";
 import { showStatus, startQueryBox } from "./query.js";
-import { workTable } from "./work.js";
+import { historyTables, scheduleTable, workTable } from "./work.js";
 
 const REFRESH_MILLIS = 2000;
 const MORE = 50;
@@ -32,6 +32,8 @@ function draw(view) {
   showStatus(view.status);
   show("#gateways", ...gatewaySections(view.gateways));
   for (const kind of Object.keys(listed)) show(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
+  show("#schedules", scheduleTable(view.schedules, act));
+  find("#schedules").parentNode.hidden = view.schedules.rows.length === 0;
   show("#spend", table(records(view.spend), [["User", (row) => row.user_name], ["Model", (row) => row.model], ...usageColumns], "Nothing spent."));
   const state = (row) => element("span", { className: row.state }, row.state);
   const load = [number("Calls in flight", "calls_in_flight"), number("Buffered", "buffered_bytes", megabytes), number("Heap", "heap_used_bytes", megabytes)];
@@ -85,6 +87,11 @@ find("#sign-in").onsubmit = async (event) => {
   } catch (error) {
     report(error);
   }
+};
+
+find("#search").onsubmit = (event) => {
+  event.preventDefault();
+  act(async () => show("#history", ...historyTables(await call("history", Object.fromEntries(new FormData(event.target))), act)));
 };
 
 find("#sign-out").onclick = () => {

@@ -1,4 +1,4 @@
-// The tables of jobs and statements, with their details and the way to cancel them.
+// The tables of jobs, schedules and statements, with their details and the way to cancel them.
 
 import { call } from "./api.js";
 import { count, duration, element, find, money, note, number, records, show, table, usageColumns } from "./elements.js";
@@ -25,13 +25,14 @@ function confirmed(question, sql) {
 
 async function cancel(row) {
   const [what, id] = row.name === undefined ? ["statement", row.query_id] : ["job", row.name];
-  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?`, row.sql)) await call(`cancel-${what}`, { id });
+  const pause = row.scheduled === "t" ? " Its schedule will be paused until RESUME JOB." : "";
+  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql)) await call(`cancel-${what}`, { id });
 }
 
 async function showDetails(id) {
-  const details = await call("details", { id });
-  const [statement] = records(details.statement);
-  if (!statement) throw new Error("That statement is no longer kept here. See system.query_history.");
+  const found = await call("details", { id });
+  const [statement] = records(found.statement);
+  if (!statement) throw new Error("That statement is no longer kept.");
   const part = (title, text) => (text ? [element("h3", {}, title), element("pre", {}, text)] : []);
   const site = [["Site", (row) => row.site], ["Function", (row) => row.function], ["Model", (row) => row.model]];
   show(
@@ -43,9 +44,48 @@ async function showDetails(id) {
     ...part("Why rows failed", statement.failure_reasons),
     ...part("Plan", statement.plan),
     element("h3", {}, statement.job ? "Calls by call site, in its latest run alone" : "Calls by call site"),
-    table(records(details.sites), [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...usageColumns], "None to show."),
+    table(records(found.sites), [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...usageColumns], "None to show."),
   );
   find("#details").showModal();
+}
+
+const details = (row, place, act) => (row.query_id ? button("Details", `${place} ${row.query_id}`, () => act(() => showDetails(row.query_id))) : "");
+
+export function scheduleTable(result, act) {
+  const lastRun = (row) => (row.last_state ? element("span", { className: row.last_state }, `${row.last_state}, ${moment(row.last)}`) : "");
+  return table(records(result), [
+    ["Name", (row) => row.name],
+    ["User", (row) => row.user_name],
+    ["State", state],
+    ["SQL", (row) => row.sql, "sql"],
+    ["When", (row) => `${row.schedule} (${row.time_zone})`],
+    ["Next run", (row) => moment(row.next)],
+    ["Last run", lastRun],
+    ["Its cost", (row) => row.cost && money(row.cost), "number"],
+    ["", (row) => details(row, "schedules", act)],
+  ]);
+}
+
+export function historyTables({ totals, statements }, act) {
+  if (statements.rows.length === 0) return [note("No statement with model calls was found.")];
+  const tag = ["Tag", (row) => row.query_tag];
+  return [
+    element("h3", {}, "By query_tag"),
+    table(records(totals), [tag, number("Statements", "statements"), ...usageColumns]),
+    element("h3", {}, `The latest ${statements.rows.length}`),
+    table(records(statements), [
+      ["Ended", (row) => moment(row.ended)],
+      ["User", (row) => row.user_name],
+      tag,
+      ["Job", (row) => row.job],
+      ["State", state],
+      ["SQL", (row) => row.sql, "sql"],
+      number("Rows", "rows"),
+      number("Calls", "calls"),
+      number("Cost", "cost", money),
+      ["", (row) => details(row, "history", act)],
+    ]),
+  ];
 }
 
 /**
@@ -59,7 +99,7 @@ export function workTable(kind, result, act, showMore) {
     element(
       "span",
       {},
-      row.query_id ? button("Details", row.query_id, () => act(() => showDetails(row.query_id))) : "",
+      details(row, kind, act),
       isLive(row) ? button("Cancel", row.query_id, () => act(() => cancel(row))) : "",
     );
   const columns = [

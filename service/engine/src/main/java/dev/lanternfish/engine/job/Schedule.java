@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.engine.settings.Setting;
+
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.settings.Settings;
@@ -27,7 +29,11 @@ public record Schedule(
     return template.sql();
   }
 
-  public ZoneId timeZone() {
+  public String timeZoneName() {
+return template.settings().get(Setting.TIME_ZONE);
+}
+
+ZoneId timeZone() {
     return template.settings().timeZone();
   }
 

@@ -121,7 +121,7 @@ final class SystemTables {
         .text("name", Schedule::name)
         .text("state", schedule -> schedule.next() == null ? "paused" : "active")
         .text("schedule", Schedule::cron)
-        .text("time_zone", schedule -> schedule.timeZone().getId())
+        .text("time_zone", Schedule::timeZoneName)
         .instant("next_run_at", Schedule::next)
         .text("user_name", Schedule::user)
         .text("sql", Schedule::sql);

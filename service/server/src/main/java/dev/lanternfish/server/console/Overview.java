@@ -1,5 +1,7 @@
 package dev.lanternfish.server.console;
 
+import dev.lanternfish.engine.session.QueryResult;
+
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.session.LocalSession;
 import java.util.Map;
@@ -9,7 +11,8 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
   /** Each of these two gives all that is running, and the last $1 that have ended. */
   private static final String JOBS =
       """
-      SELECT name, query_id, user_name, state, waiting_for, left(sql, 300) AS sql, progress, seconds_left,
+      SELECT name, name IN (SELECT name FROM system.schedules) AS scheduled, query_id, user_name, state, waiting_for,
+        left(sql, 300) AS sql, progress, seconds_left,
              CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, cost,
              extract(epoch FROM submitted_at) AS started, extract(epoch FROM ended_at) AS ended,
              extract(epoch FROM coalesce(ended_at, now()) - submitted_at) AS seconds, total
@@ -27,7 +30,34 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
             FROM system.queries WHERE job IS NULL) AS statements
       WHERE ended_at IS NULL OR place <= $1 ORDER BY ended_at DESC NULLS FIRST, started_at""";
 
-  private static final String SPEND =
+  private static final String SCHEDULES =
+"""
+SELECT s.name, s.user_name, s.state, s.schedule, s.time_zone, left(s.sql, 300) AS sql,
+  extract(epoch FROM s.next_run_at) AS next, j.state AS last_state, j.query_id,
+  extract(epoch FROM j.submitted_at) AS last, j.cost
+FROM system.schedules s LEFT JOIN (SELECT DISTINCT ON (name) * FROM system.jobs ORDER BY name, submitted_at DESC) j USING (name)
+ORDER BY s.name""";
+
+/** The statements of the last $1 days whose user, tag, job or text has $2 in it. */
+private static final String FOUND =
+"""
+FROM system.query_history WHERE ended_at > now() - $1::int * interval '1 day'
+  AND strpos(lower(concat_ws(' ', user_name, query_tag, job, sql)), lower($2)) > 0
+""";
+
+private static final String HISTORY_TOTALS =
+"""
+SELECT query_tag, count(*) AS statements, sum(calls) AS calls, sum(input_tokens) AS input_tokens,
+  sum(output_tokens) AS output_tokens, sum(cost) AS cost
+""" + FOUND + "GROUP BY 1 ORDER BY cost DESC, 1 LIMIT 50";
+private static final String HISTORY =
+"""
+SELECT query_id, user_name, query_tag, job, state, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost
+""" + FOUND + "ORDER BY ended_at DESC LIMIT 50";
+private static final String OLD_DETAILS =
+"SELECT NULL AS job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 ORDER BY ended_at DESC LIMIT 1";
+
+private static final String SPEND =
       "SELECT * FROM system.usage WHERE day = (now() AT TIME ZONE 'UTC')::date ORDER BY cost DESC, calls DESC";
   private static final String NODES =
       "SELECT * FROM system.nodes ORDER BY role, length(name), name";
@@ -50,7 +80,8 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
           "gateways", history.samples(),
           "jobs", Rows.of(session.query(JOBS, String.valueOf(endedJobs))),
           "statements", Rows.of(session.query(STATEMENTS, String.valueOf(endedStatements))),
-          "spend", Rows.of(session.query(SPEND)),
+          "schedules", Rows.of(session.query(SCHEDULES)),
+"spend", Rows.of(session.query(SPEND)),
           "nodes", Rows.of(session.query(NODES)),
           "missingNodes", missingNodes.list());
     }
@@ -58,9 +89,17 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
 
   Map<String, Object> details(String user, String queryId) {
     try (LocalSession session = coordinator.openUnlisted(user)) {
-      return Map.of(
-          "statement", Rows.of(session.query(DETAILS, queryId)),
+      QueryResult recent = session.query(DETAILS, queryId);
+return Map.of(
+"statement", Rows.of(recent.rows().isEmpty() ? session.query(OLD_DETAILS, queryId) : recent),
           "sites", Rows.of(session.query(SITES, queryId)));
     }
   }
+
+/** It scans the store, so the page asks only when the user does. */
+Map<String, Object> history(String user, int days, String text) {
+try (LocalSession session = coordinator.openUnlisted(user)) {
+return Map.of("totals", Rows.of(session.query(HISTORY_TOTALS, String.valueOf(days), text)), "statements", Rows.of(session.query(HISTORY, String.valueOf(days), text)));
+}
+}
 }
