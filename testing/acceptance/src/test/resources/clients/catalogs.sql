@@ -46,6 +46,26 @@ WHERE d.refclassid = 'pg_class'::regclass AND v.relnamespace = 'shop'::regnamesp
 \d offers
 \df
 \df lpad
+CREATE FUNCTION discounted(price numeric, "Share" float8 DEFAULT 0.1) RETURNS numeric RETURN price * (1 - "Share");
+\df
+SELECT ordinal_position, parameter_mode, parameter_name, data_type, udt_name, parameter_default
+FROM information_schema.parameters JOIN information_schema.routines USING (specific_name) WHERE routine_name = 'discounted' ORDER BY 1;
+REVOKE EXECUTE ON FUNCTION discounted FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION discounted TO readers;
+SELECT rolname, has_function_privilege(rolname, 'discounted'::regproc::oid, 'EXECUTE') FROM pg_roles WHERE rolname IN ('reader', 'outsider') ORDER BY 1;
+SELECT pg_get_functiondef('discounted'::regproc::oid) AS made \gset
+:made;
+COMMENT ON FUNCTION discounted IS 'on offer';
+SELECT obj_description('discounted'::regproc::oid, 'pg_proc');
+DROP FUNCTION discounted;
+SELECT information_schema._pg_truetypid(a.*, t.*), information_schema._pg_truetypmod(a.*, t.*),
+  information_schema._pg_datetime_precision(t.oid, atttypmod)
+FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attrelid = 'items'::regclass AND attnum > 0 ORDER BY attnum;
+CREATE TEMP TABLE passing (id int);
+SET ROLE NONE;
+SET SESSION AUTHORIZATION DEFAULT;
+DISCARD TEMP;
+SELECT to_regclass('passing');
 \df row_number
 \df cardinality
 \df pg_backend_pid

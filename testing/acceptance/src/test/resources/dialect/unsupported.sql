@@ -33,7 +33,6 @@ SELECT CASE floor(random() * 2) WHEN 0 THEN id + 1 WHEN 1 THEN id END FROM ticke
 SELECT count(*) FROM unicode.public.tickets
 SELECT '2026.064'::date
 SELECT statement_timestamp()
-DISCARD TEMP
 GRANT SELECT ON tickets TO current_user
 CREATE SCHEMA AUTHORIZATION current_user
 SELECT min(ctid) FROM tickets

@@ -36,6 +36,8 @@ final class CallBinder {
           "least",
           "pg_typeof",
           "pg_input_is_valid",
+          "_pg_truetypid",
+          "_pg_truetypmod",
           RowBinder.EXPAND_ARRAY);
   private static final Map<String, String> SYNONYMS =
       Map.of(
@@ -134,6 +136,13 @@ final class CallBinder {
             "merge_action() can only be used in the RETURNING list of a MERGE");
       }
       return scope.column(List.of(Returning.ACTION));
+    }
+    if (name.matches("_pg_truetyp(id|mod)")
+        && written.size() == 2
+        && written.getFirst() instanceof Expression.Star attribute) {
+      // They take rows of pg_attribute and pg_type, and look through domains, which we lack.
+      return scope.column(
+          Terms.concat(attribute.qualifier(), List.of(name.replace("_pg_true", "att"))));
     }
     if (name.equals("grouping")) {
       List<Term> keys = scope.level().aggregateInput(() -> scope.bindAll(written));

@@ -65,6 +65,11 @@ final class CastBinder {
       return explicit(rows.text(cast.operand()), type);
     }
     Term operand = scope.bind(cast.operand());
+    if (type.kind() == Kind.OID
+        && Category.of(operand.type()) == Category.STRING
+        && objectType(cast.operand()).equals(Optional.of("regproc"))) {
+      return convert("regproc", "_lookup", operand);
+    }
     if (cast.type().equals(TypeName.of(TypeName.ONE_BYTE))) {
       return explicit(typing.call("one_byte", typing.typed(operand)), type);
     }

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.parse;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.sql.statement.SessionStatement;
@@ -28,6 +29,9 @@ final class SessionParser {
     if (tokens.accept("set")) {
       return Optional.of(set());
     }
+    if (tokens.accept("discard", "plans") || tokens.accept("discard", "sequences")) {
+      return Optional.of(new SessionStatement.NothingToDo("DISCARD", List.of()));
+    }
     if (tokens.accept("reset", "role") || tokens.accept("reset", "session", "authorization")) {
       return Optional.of(new SessionStatement.NothingToDo("RESET", List.of()));
     }
@@ -40,8 +44,8 @@ final class SessionParser {
     if (tokens.accept("discard", "all")) {
       return Optional.of(new SessionStatement.DiscardAll());
     }
-    if (tokens.at("discard")) {
-      throw SqlException.unsupported("DISCARD of anything but ALL");
+    if (tokens.accept("discard", "temp") || tokens.accept("discard", "temporary")) {
+      return Optional.of(new SessionStatement.DiscardTemporary());
     }
     if (tokens.accept("unlisten", "*")) {
       return Optional.of(new SessionStatement.NothingToDo("UNLISTEN", List.of()));
@@ -67,6 +71,9 @@ final class SessionParser {
 
   private Statement set() {
     boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("role", "none") || tokens.accept("authorization", "default")) {
+      return new SessionStatement.NothingToDo("SET", List.of());
+    }
     tokens.refuseAny(Set.of("role", "authorization", "constraints"), "SET");
     if (tokens.accept("time", "zone")) {
       tokens.refuseAny(Set.of("interval"), "SET TIME ZONE");
@@ -76,6 +83,13 @@ final class SessionParser {
     if (tokens.accept("synchronize_seqscans")) {
       OptionParser.settingValue(tokens);
       return new SessionStatement.NothingToDo("SET", List.of());
+    }
+    if (tokens.at("row_security")) {
+      // pg_dump sets it. A dump would lack the models, jobs and column rules, yet look like a
+      // backup.
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "row_security is not supported, nor is pg_dump: use \"lanternfish backup\", or COPY ... TO for a table");
     }
     if (tokens.accept("schema")) {
       return new SessionStatement.SetSetting("search_path", tokens.string(), local);

@@ -20,6 +20,8 @@ public sealed interface SessionStatement extends Statement {
 
   record DiscardAll() implements SessionStatement {}
 
+  record DiscardTemporary() implements SessionStatement {}
+
   /**
    * A statement that clients send and that has no work here, but to check that its relations exist.
    */

@@ -1,9 +1,8 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.settings.Setting;
-
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -30,10 +29,10 @@ public record Schedule(
   }
 
   public String timeZoneName() {
-return template.settings().get(Setting.TIME_ZONE);
-}
+    return template.settings().get(Setting.TIME_ZONE);
+  }
 
-ZoneId timeZone() {
+  ZoneId timeZone() {
     return template.settings().timeZone();
   }
 

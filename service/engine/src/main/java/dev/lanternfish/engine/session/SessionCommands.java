@@ -60,6 +60,10 @@ final class SessionCommands {
         yield new Result.Command(idle.tag());
       }
       case SessionStatement.DiscardAll _ -> discardAll(scope);
+      case SessionStatement.DiscardTemporary _ -> {
+        RelationCommands.dropContents(scope.transaction(), scope.names().temporarySchema());
+        yield new Result.Command("DISCARD TEMP");
+      }
       case SessionStatement.Deallocate deallocate -> {
         session.statements().close(deallocate.name());
         yield new Result.Command(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");

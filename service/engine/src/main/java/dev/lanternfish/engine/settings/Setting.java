@@ -88,7 +88,7 @@ public enum Setting {
   private static final Pattern POSTGRES_TUNING =
       Pattern.compile(
           "(?i)(maintenance_)?work_mem|enable_\\w+|max_parallel_\\w+|\\w+_page_cost|synchronous_commit"
-              + "|row_security|check_function_bodies|xmloption|default_tablespace|\\w+\\.\\w+");
+              + "|check_function_bodies|xmloption|default_tablespace|\\w+\\.\\w+");
 
   private final String sqlName;
   private final String defaultValue;

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.system;
 
 import com.google.common.base.Splitter;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.expr.Declaration;
@@ -107,6 +108,12 @@ final class CatalogMacros {
         OID,
         INTEGER);
     define(
+        "_pg_datetime_precision",
+        INTEGER,
+        "CASE WHEN $1 = 1082 THEN 0 WHEN $1 IN (1083, 1114, 1184, 1186) THEN CASE WHEN $2 < 0 THEN 6 ELSE $2 END END",
+        OID,
+        INTEGER);
+    define(
         "_pg_numeric_scale",
         INTEGER,
         "CASE WHEN $1 IN (20, 21, 23) THEN 0 WHEN $1 = 1700 THEN nullif($2, -1) - 4 & 2047 END",
@@ -137,6 +144,19 @@ WHERE kind = 'function' AND replace($2, ' ', '') IN (oid::text, replace(name, ' 
         "pg_get_function_result",
         TEXT,
         "(SELECT result FROM system.functions WHERE oid = $1)",
+        OID);
+    define(
+        "regproc_lookup",
+        OID,
+        orMissing(
+            "(SELECT oid FROM system.functions WHERE $1 IN (name, schema_name || '.' || name))",
+            SqlState.UNDEFINED_FUNCTION,
+            "function"),
+        TEXT);
+    define(
+        "pg_get_functiondef",
+        TEXT,
+        "(SELECT definition FROM system.functions WHERE oid = $1)",
         OID);
     // Defaults are stored as SQL text already.
     define("pg_get_expr", TEXT, "$1", TEXT, OID);
@@ -227,9 +247,13 @@ WHERE kind = 'function' AND replace($2, ' ', '') IN (oid::text, replace(name, ' 
    * The oid that a name stands for. A number stands for itself, and an unknown name is an error.
    */
   private static String orMissing(String lookup, Keyspace<?> kind) {
+    return orMissing(lookup, kind.missing(), kind.noun());
+  }
+
+  private static String orMissing(String lookup, SqlState state, String noun) {
     return """
         CASE WHEN $1 ~ '^[0-9]+$' THEN $1::oid WHEN $1 IS NOT NULL
         THEN coalesce(%s, raise_error('%s', '%s "' || $1 || '" does not exist')::oid) END"""
-        .formatted(lookup, kind.missing().code(), kind.noun());
+        .formatted(lookup, state.code(), noun);
   }
 }

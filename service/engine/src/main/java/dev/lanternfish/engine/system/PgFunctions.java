@@ -1,7 +1,9 @@
 package dev.lanternfish.engine.system;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.ModelFunction;
@@ -13,6 +15,8 @@ import dev.lanternfish.expr.Declaration;
 import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.TypeNames;
+import dev.lanternfish.expr.library.Quoting;
+import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -49,6 +53,10 @@ final class PgFunctions {
           entry);
     }
 
+    String specificName() {
+      return name() + "_" + oid;
+    }
+
     String schema() {
       return made == null ? BuiltInTables.PG_CATALOG : made.schema();
     }
@@ -69,7 +77,7 @@ final class PgFunctions {
   private PgFunctions() {}
 
   static List<BuiltInTable<?>> all() {
-    return List.of(procedures(), signatures(), routines(), languages());
+    return List.of(procedures(), signatures(), routines(), parameters(), languages());
   }
 
   static Declaration scalar(String name, List<SqlType> parameters, SqlType result) {
@@ -183,7 +191,7 @@ final class PgFunctions {
             listed ->
                 listed
                     .definition()
-                    .map(PgFunctions::parameters)
+                    .map(function -> parameters(function))
                     .orElseGet(() -> arguments(listed.function())))
         .text(
             "result",
@@ -191,7 +199,9 @@ final class PgFunctions {
                 (listed.function().kind() == FunctionKind.SET_RETURNING ? "SETOF " : "")
                     + PgTypes.sqlName(listed.function().result()))
         .name("schema_name", Listed::schema)
-        .text("definition", listed -> listed.definition().map(FunctionDefinition::sql).orElse(null))
+        .text(
+            "definition",
+            listed -> listed.definition().map(function -> statement(listed, function)).orElse(null))
         .oid("oid", Listed::oid);
   }
 
@@ -200,7 +210,7 @@ final class PgFunctions {
         .constant(SqlType.NAME, QualifiedName.DATABASE, "specific_catalog routine_catalog")
         .name("specific_schema", Listed::schema)
         .name("routine_schema", Listed::schema)
-        .name("specific_name", listed -> listed.name() + "_" + listed.oid())
+        .name("specific_name", Listed::specificName)
         .name("routine_name", Listed::name)
         .constant(SqlType.NAME, QualifiedName.DATABASE, "type_udt_catalog")
         .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "type_udt_schema")
@@ -215,9 +225,52 @@ final class PgFunctions {
             "routine_definition",
             listed -> listed.definition().map(FunctionDefinition::sql).orElse(null))
         .text("routine_type", listed -> routineType(listed.function()))
-        .text(
-            "data_type",
-            listed -> PgTypes.sqlName(listed.function().result()).replaceFirst(".*\\[]", "ARRAY"));
+        .text("data_type", listed -> dataType(listed.function().result()));
+  }
+
+  private record Parameter(Listed of, int position, ColumnDefinition definition) {}
+
+  /** Those of users' functions. */
+  private static BuiltInTable<Parameter> parameters() {
+    return new BuiltInTable<>(
+            BuiltInTables.INFORMATION_SCHEMA,
+            "parameters",
+            scope ->
+                RelationInfo.functions(scope).stream()
+                    .map(Listed::of)
+                    .flatMap(
+                        listed ->
+                            Streams.mapWithIndex(
+                                listed.definition().orElseThrow().parameters().stream(),
+                                (each, index) ->
+                                    new Parameter(listed, (int) index + 1, requireNonNull(each))))
+                    .toList())
+        .constant(SqlType.NAME, QualifiedName.DATABASE, "specific_catalog udt_catalog")
+        .name("specific_schema", each -> each.of().schema())
+        .name("specific_name", each -> each.of().specificName())
+        .integer("ordinal_position", Parameter::position)
+        .constant(SqlType.TEXT, "IN", "parameter_mode")
+        .name("parameter_name", each -> Strings.emptyToNull(each.definition().name()))
+        .text("data_type", each -> dataType(each.definition().type().oid()))
+        .constant(SqlType.INTEGER, null, "character_maximum_length numeric_precision numeric_scale")
+        .constant(SqlType.NAME, BuiltInTables.PG_CATALOG, "udt_schema")
+        .name("udt_name", each -> PgTypes.catalogName(each.definition().type()))
+        .text("parameter_default", each -> each.definition().defaultSql());
+  }
+
+  private static String dataType(int oid) {
+    return PgTypes.sqlName(oid).replaceFirst(".*\\[]", "ARRAY");
+  }
+
+  private static String statement(Listed listed, FunctionDefinition function) {
+    return "CREATE OR REPLACE FUNCTION %s.%s(%s)\n RETURNS %s%s\nBEGIN ATOMIC\n %s;\nEND\n"
+        .formatted(
+            Quoting.identifier(listed.schema()),
+            Quoting.identifier(listed.name()),
+            parameters(function),
+            function.result(),
+            function.strict() ? " STRICT" : "",
+            function.sql());
   }
 
   private static BuiltInTable<Integer> languages() {
@@ -245,7 +298,8 @@ final class PgFunctions {
     return function.parameters().stream()
         .map(
             each ->
-                (each.name() + " " + each.type()).strip()
+                (each.name().isEmpty() ? "" : Quoting.identifier(each.name()) + " ")
+                    + each.type()
                     + (each.defaultSql() == null ? "" : " DEFAULT " + each.defaultSql()))
         .collect(joining(", "));
   }

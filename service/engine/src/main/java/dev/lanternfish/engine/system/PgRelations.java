@@ -9,12 +9,14 @@ import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.system.RelationInfo.Attribute;
 import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +46,7 @@ final class PgRelations {
           Privilege.CREATE,
           "C");
 
-  private record Comment(int relation, int column, String text) {}
+  private record Comment(int catalog, int relation, int column, String text) {}
 
   private PgRelations() {}
 
@@ -176,7 +178,7 @@ final class PgRelations {
   private static BuiltInTable<Comment> descriptions() {
     return BuiltInTable.inPgCatalog("pg_description", PgRelations::comments)
         .oid("objoid", Comment::relation)
-        .constant(SqlType.OID, Oids.PG_CLASS, "classoid")
+        .oid("classoid", Comment::catalog)
         .integer("objsubid", Comment::column)
         .text("description", Comment::text);
   }
@@ -189,7 +191,16 @@ final class PgRelations {
           .comments()
           .forEach(
               (column, text) ->
-                  comments.add(new Comment(relation.oid(), columns.indexOf(column) + 1, text)));
+                  comments.add(
+                      new Comment(
+                          Oids.PG_CLASS, relation.oid(), columns.indexOf(column) + 1, text)));
+    }
+    int procedures = Oids.builtIn(new QualifiedName(BuiltInTables.PG_CATALOG, "pg_proc"));
+    for (RelationEntry function : RelationInfo.functions(scope)) {
+      function
+          .comments()
+          .values()
+          .forEach(text -> comments.add(new Comment(procedures, function.oid(), 0, text)));
     }
     return comments;
   }

@@ -161,8 +161,11 @@ final class ConsoleApi {
         view.putAll(Map.of("user", signIn.user(), "status", box.session().status()));
         yield Reply.ok(view);
       }
-      case "history" -> Reply.ok(overview.history(signIn.user(), body.path("days").asInt(), body.path("text").asText()));
-case "details" -> Reply.ok(overview.details(signIn.user(), id));
+      case "history" ->
+          Reply.ok(
+              overview.history(
+                  signIn.user(), body.path("days").asInt(), body.path("text").asText()));
+      case "details" -> Reply.ok(overview.details(signIn.user(), id));
       case "query" ->
           Reply.ok(
               box.run(id.isEmpty() ? UUID.randomUUID().toString() : id, body.path("sql").asText()));

@@ -1,9 +1,8 @@
 package dev.lanternfish.server.console;
 
-import dev.lanternfish.engine.session.QueryResult;
-
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.engine.session.QueryResult;
 import java.util.Map;
 
 /** What the page shows of the cluster. It is read by SQL as the user, so their grants apply. */
@@ -38,26 +37,30 @@ SELECT s.name, s.user_name, s.state, s.schedule, s.time_zone, left(s.sql, 300) A
 FROM system.schedules s LEFT JOIN (SELECT DISTINCT ON (name) * FROM system.jobs ORDER BY name, submitted_at DESC) j USING (name)
 ORDER BY s.name""";
 
-/** The statements of the last $1 days whose user, tag, job or text has $2 in it. */
-private static final String FOUND =
+  /** The statements of the last $1 days whose user, tag, job or text has $2 in it. */
+  private static final String FOUND =
 """
 FROM system.query_history WHERE ended_at > now() - $1::int * interval '1 day'
   AND strpos(lower(concat_ws(' ', user_name, query_tag, job, sql)), lower($2)) > 0
 """;
 
-private static final String HISTORY_TOTALS =
+  private static final String HISTORY_TOTALS =
 """
 SELECT query_tag, count(*) AS statements, sum(calls) AS calls, sum(input_tokens) AS input_tokens,
   sum(output_tokens) AS output_tokens, sum(cost) AS cost
-""" + FOUND + "GROUP BY 1 ORDER BY cost DESC, 1 LIMIT 50";
-private static final String HISTORY =
+"""
+          + FOUND
+          + "GROUP BY 1 ORDER BY cost DESC, 1 LIMIT 50";
+  private static final String HISTORY =
 """
 SELECT query_id, user_name, query_tag, job, state, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost
-""" + FOUND + "ORDER BY ended_at DESC LIMIT 50";
-private static final String OLD_DETAILS =
-"SELECT NULL AS job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 ORDER BY ended_at DESC LIMIT 1";
+"""
+          + FOUND
+          + "ORDER BY ended_at DESC LIMIT 50";
+  private static final String OLD_DETAILS =
+      "SELECT NULL AS job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 ORDER BY ended_at DESC LIMIT 1";
 
-private static final String SPEND =
+  private static final String SPEND =
       "SELECT * FROM system.usage WHERE day = (now() AT TIME ZONE 'UTC')::date ORDER BY cost DESC, calls DESC";
   private static final String NODES =
       "SELECT * FROM system.nodes ORDER BY role, length(name), name";
@@ -77,29 +80,42 @@ private static final String SPEND =
   Map<String, Object> read(String user, int endedJobs, int endedStatements) {
     try (LocalSession session = coordinator.openUnlisted(user)) {
       return Map.of(
-          "gateways", history.samples(),
-          "jobs", Rows.of(session.query(JOBS, String.valueOf(endedJobs))),
-          "statements", Rows.of(session.query(STATEMENTS, String.valueOf(endedStatements))),
-          "schedules", Rows.of(session.query(SCHEDULES)),
-"spend", Rows.of(session.query(SPEND)),
-          "nodes", Rows.of(session.query(NODES)),
-          "missingNodes", missingNodes.list());
+          "gateways",
+          history.samples(),
+          "jobs",
+          Rows.of(session.query(JOBS, String.valueOf(endedJobs))),
+          "statements",
+          Rows.of(session.query(STATEMENTS, String.valueOf(endedStatements))),
+          "schedules",
+          Rows.of(session.query(SCHEDULES)),
+          "spend",
+          Rows.of(session.query(SPEND)),
+          "nodes",
+          Rows.of(session.query(NODES)),
+          "missingNodes",
+          missingNodes.list());
     }
   }
 
   Map<String, Object> details(String user, String queryId) {
     try (LocalSession session = coordinator.openUnlisted(user)) {
       QueryResult recent = session.query(DETAILS, queryId);
-return Map.of(
-"statement", Rows.of(recent.rows().isEmpty() ? session.query(OLD_DETAILS, queryId) : recent),
-          "sites", Rows.of(session.query(SITES, queryId)));
+      return Map.of(
+          "statement",
+          Rows.of(recent.rows().isEmpty() ? session.query(OLD_DETAILS, queryId) : recent),
+          "sites",
+          Rows.of(session.query(SITES, queryId)));
     }
   }
 
-/** It scans the store, so the page asks only when the user does. */
-Map<String, Object> history(String user, int days, String text) {
-try (LocalSession session = coordinator.openUnlisted(user)) {
-return Map.of("totals", Rows.of(session.query(HISTORY_TOTALS, String.valueOf(days), text)), "statements", Rows.of(session.query(HISTORY, String.valueOf(days), text)));
-}
-}
+  /** It scans the store, so the page asks only when the user does. */
+  Map<String, Object> history(String user, int days, String text) {
+    try (LocalSession session = coordinator.openUnlisted(user)) {
+      return Map.of(
+          "totals",
+          Rows.of(session.query(HISTORY_TOTALS, String.valueOf(days), text)),
+          "statements",
+          Rows.of(session.query(HISTORY, String.valueOf(days), text)));
+    }
+  }
 }

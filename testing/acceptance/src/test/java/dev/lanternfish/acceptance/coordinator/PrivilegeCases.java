@@ -178,7 +178,7 @@ final class PrivilegeCases {
           of("RESUME JOB failed", ADMINISTERS),
           of("DROP JOB old", ADMINISTERS),
           of("CANCEL QUERY 'QUERY_ID'", ADMINISTERS),
-          of("CREATE SCHEMA subject; CREATE TEMPORARY TABLE own (id int)"),
+          of("CREATE SCHEMA subject; CREATE TEMPORARY TABLE own (id int); DISCARD TEMP"),
           of("ALTER USER subject PASSWORD 'x'; ALTER USER subject SET statement_timeout = 1"),
           of("SET jit = off; SHOW jit; RESET jit; UNLISTEN *; DEALLOCATE ALL"),
           of("SET TRANSACTION READ ONLY; SAVEPOINT a; ROLLBACK TO a; RELEASE a"),

@@ -104,26 +104,34 @@ class ConsoleTest {
   }
 
   @Test
-void anAnalystSeesTheirSchedulesAndSearchesTheirHistory() throws Exception {
-try (Sql sql = cluster.connect()) {
-sql.run("SET query_tag = 'emea'; SELECT ai_complete('the administrator''s own')");
-}
-signIn("ana", "her-password");
-runFor("SET query_tag = 'emea'; SELECT ai_complete('charged back ' || id) FROM tickets LIMIT 7", "7 model calls");
-runFor("SUBMIT JOB leap SCHEDULE '0 2 29 2 *' AS CREATE TABLE leaps AS SELECT 1", "SUBMIT JOB");
-eventually(() -> assertThat(text("#schedules")).contains("leap ana active", "0 2 29 2 * (UTC)", "Feb"));
-runFor("CANCEL JOB leap", "CANCEL JOB");
-eventually(() -> assertThat(text("#schedules")).contains("leap ana paused"));
+  void anAnalystSeesTheirSchedulesAndSearchesTheirHistory() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("SET query_tag = 'emea'; SELECT ai_complete('the administrator''s own')");
+    }
+    signIn("ana", "her-password");
+    runFor(
+        "SET query_tag = 'emea'; SELECT ai_complete('charged back ' || id) FROM tickets LIMIT 7",
+        "7 model calls");
+    runFor("SUBMIT JOB leap SCHEDULE '0 2 29 2 *' AS CREATE TABLE leaps AS SELECT 1", "SUBMIT JOB");
+    eventually(
+        () ->
+            assertThat(text("#schedules")).contains("leap ana active", "0 2 29 2 * (UTC)", "Feb"));
+    runFor("CANCEL JOB leap", "CANCEL JOB");
+    eventually(() -> assertThat(text("#schedules")).contains("leap ana paused"));
 
-find("[name=text]").sendKeys("EMEA");
-click("#search", "Show");
-eventually(() -> assertThat(text("#history")).contains("emea 1 7", "charged back").doesNotContain("admin"));
-click("#history", "Details");
-eventually(() -> assertThat(text("#details")).contains("7 model calls"));
-click("#details", "Close");
-}
+    find("[name=text]").sendKeys("EMEA");
+    click("#search", "Show");
+    eventually(
+        () ->
+            assertThat(text("#history"))
+                .contains("emea 1 7", "charged back")
+                .doesNotContain("admin"));
+    click("#history", "Details");
+    eventually(() -> assertThat(text("#details")).contains("7 model calls"));
+    click("#details", "Close");
+  }
 
-@Test
+  @Test
   void aLostNodeIsShownUntilItIsBack() throws Exception {
     cluster.nodes().nodes().getLast().kill();
     signIn("ana", "her-password");
