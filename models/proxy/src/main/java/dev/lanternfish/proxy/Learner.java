@@ -266,7 +266,6 @@ public final class Learner {
     double unsure =
         (double) trials.stream().filter(t -> t.asked() || !thresholds.accept(t.scores())).count()
             / Math.max(1, trials.size());
-    Arrays.sort(hashes);
     double first = weights.firstUnsureShare < 0 ? unsure : weights.firstUnsureShare;
     return new Proxy(
         weights.model, thresholds, weights.trained, hashes, new long[0], unsure, first);

@@ -1,11 +1,15 @@
 package dev.lanternfish.proxy;
 
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Question;
 import io.airlift.slice.Slice;
 import io.airlift.slice.XxHash64;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,9 +17,9 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -27,6 +31,9 @@ public final class Proxy {
 
   /** It changes with the features and the stored form, and is part of a stored proxy's name. */
   public static final int VERSION = 2;
+
+  /** In its array, and in a set that may be under half full. */
+  private static final int BYTES_PER_HASH = 32;
 
   final LinearModel model;
   private final Thresholds thresholds;
@@ -40,6 +47,7 @@ public final class Proxy {
   /** And of the audit's rows, which the main pass asks about as it meets them. */
   private final long[] audited;
 
+  private final Supplier<LongSet> sampled;
   private final double unsureShare;
 
   /** The unsure share when the weights were new. */
@@ -58,6 +66,7 @@ public final class Proxy {
     this.trained = trained;
     this.calibrated = calibrated;
     this.audited = audited;
+    sampled = Suppliers.memoize(() -> setOf(trained, calibrated, audited));
     this.unsureShare = unsureShare;
     this.firstUnsureShare = firstUnsureShare;
   }
@@ -75,17 +84,17 @@ public final class Proxy {
 
   /** Gives a text's label or {@link #UNSURE}. It is for one thread at a time. */
   public ToIntFunction<Slice> classifier() {
-    return classifier(trained, calibrated, audited);
+    return classifier(sampled.get());
   }
 
   /** What it would answer if no row were audited. */
   ToIntFunction<Slice> auditedClassifier() {
-    return classifier(trained, calibrated);
+    return classifier(setOf(trained, calibrated));
   }
 
   /** The same proxy, but that it leaves these texts to the model too. */
   public Proxy auditing(List<Slice> texts) {
-    long[] hashes = texts.stream().mapToLong(Proxy::hash).sorted().toArray();
+    long[] hashes = texts.stream().mapToLong(Proxy::hash).toArray();
     return new Proxy(model, thresholds, trained, calibrated, hashes, unsureShare, firstUnsureShare);
   }
 
@@ -94,23 +103,20 @@ public final class Proxy {
     return thresholds.promised.get(label);
   }
 
-  private ToIntFunction<Slice> classifier(long[]... asked) {
+  private ToIntFunction<Slice> classifier(LongSet asked) {
     Features features = new Features();
     return text -> {
+      // This goes first since it spares the commonest texts their scoring.
+      if (asked.contains(hash(text))) {
+        return UNSURE;
+      }
       double[] scores = model.scores(features.of(text));
-      return thresholds.accept(scores) && !contains(asked, hash(text))
-          ? LinearModel.winner(scores)
-          : UNSURE;
+      return thresholds.accept(scores) ? LinearModel.winner(scores) : UNSURE;
     };
   }
 
-  private static boolean contains(long[][] sorted, long hash) {
-    for (long[] hashes : sorted) {
-      if (Arrays.binarySearch(hashes, hash) >= 0) {
-        return true;
-      }
-    }
-    return false;
+  private static LongSet setOf(long[]... hashes) {
+    return new LongOpenHashSet(Longs.concat(hashes));
   }
 
   /** The share of the calibration rows that it left to the model. */
@@ -119,7 +125,7 @@ public final class Proxy {
   }
 
   public int retainedBytes() {
-    return model.table.length + Long.BYTES * (trained.length + calibrated.length + audited.length);
+    return model.bytes() + BYTES_PER_HASH * (trained.length + calibrated.length + audited.length);
   }
 
   /** Gzip, whose checksum guards it. */
@@ -128,7 +134,7 @@ public final class Proxy {
     try (DataOutputStream out =
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(bytes)))) {
       out.writeInt(model.labels);
-      out.write(model.table);
+      model.writeTo(out);
       out.writeDouble(thresholds.margin);
       for (double lead : thresholds.leads) {
         out.writeDouble(lead);
