@@ -1,4 +1,5 @@
 package dev.lanternfish.bench;
+import dev.lanternfish.bench.sql.EverydayBench;
 
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
       AnalystsBench.class,
       WaitingBench.class,
       SqlBench.class,
+EverydayBench.class,
       ClientsBench.class,
       FaultsBench.class,
     })

@@ -34,14 +34,18 @@ final class Engines implements AutoCloseable {
    * run has.
    */
   void load(String table, String options, Consumer<Path> write) throws IOException, SQLException {
+    load(table, options, "*", write);
+  }
+
+  /** The table has the files' columns, which the select list may change and add to. */
+  void load(String table, String options, String selectList, Consumer<Path> write) throws IOException, SQLException {
     Path link = dir.resolve(table);
     if (!Files.exists(link)) {
       System.out.println("Loading " + table);
       Path source = dir.resolve("source");
       write.accept(source);
       lanternfish.run(
-          "CREATE TABLE %s %s AS SELECT * FROM read_parquet(%s)"
-              .formatted(table, options, Sql.literal(source.resolve("*.parquet"))));
+          "CREATE TABLE %s %s AS SELECT %s FROM read_parquet(%s)".formatted(table, options, selectList, Sql.literal(source.resolve("*.parquet"))));
       Files.createSymbolicLink(link, tableWithColumnsOf(source));
       MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -53,7 +57,7 @@ final class Engines implements AutoCloseable {
   /** The cluster makes tables of its own too, at any time. */
   private Path tableWithColumnsOf(Path source) throws IOException, SQLException {
     for (Path table : MoreFiles.listFiles(dir.resolve("store/tables"))) {
-      if (columns(table.resolve("data")).equals(columns(source))) {
+      if (columns(table.resolve("data")).containsAll(columns(source))) {
         return table;
       }
     }

@@ -14,18 +14,18 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The median times of one query on the two engines, whose answers agreed in every run. */
-record Timing(double lanternfishMillis, double duckdbMillis) {
+/** The median times of one query on two engines, whose answers agreed in every run. */
+record Timing(double lanternfishMillis, double otherMillis) {
   /** DuckDB averages and divides decimals as doubles. */
   private static final double TOLERANCE = 1e-9;
 
   /** The engines take turns. The first {@code warmups} rounds are not timed. */
-  static Timing of(Engines engines, String query, int warmups, int runs) throws SQLException {
+  static Timing of(Sql lanternfish, Sql other, String query, int warmups, int runs) throws SQLException {
     List<Double> ours = new ArrayList<>();
     List<Double> theirs = new ArrayList<>();
     for (int round = 0; round < warmups + runs; round++) {
-      List<@Nullable Object> actual = run(engines.lanternfish, query, ours);
-      List<@Nullable Object> expected = run(engines.duckdb, query, theirs);
+      List<@Nullable Object> actual = run(lanternfish, query, ours);
+      List<@Nullable Object> expected = run(other, query, theirs);
       checkState(
           actual.size() == expected.size()
               && IntStream.range(0, actual.size())
@@ -39,7 +39,7 @@ record Timing(double lanternfishMillis, double duckdbMillis) {
   }
 
   double ratio() {
-    return lanternfishMillis / duckdbMillis;
+    return lanternfishMillis / otherMillis;
   }
 
   /** All the values, row after row. */
