@@ -100,3 +100,17 @@ SELECT count(*), count(id), sum(id) FROM (SELECT src, array_agg(dst / 2) FILTER 
 SELECT src, EXISTS (SELECT FROM sales WHERE id = ANY (ids) AND shop = 1), true IN (SELECT id = ANY (ids) FROM sales WHERE id < 30) FROM (SELECT src, array_agg(nullif(dst, 90)) AS ids FROM edges GROUP BY src) e
 SELECT id FROM sales WHERE id < 400 AND NOT EXISTS (SELECT FROM (SELECT src, array_agg(dst * 2) AS ids FROM edges GROUP BY src) e WHERE id = ANY (ids) OR id = src)
 SELECT id, nullif(id, 45) NOT IN (SELECT nullif(b.id, 44) FROM sales b WHERE b.shop = nullif(a.shop, 7) AND b.id % 3 > 0 AND b.id < 900) FROM sales a WHERE id < 200
+-- Parts that need to run only once, or not at all.
+SELECT id, CASE WHEN shop > 1 THEN 'note 7' NOT IN (SELECT nullif(note, 'note 9') FROM sales) END, 'x' IN (SELECT nullif(note, 'note 9') FROM sales) FROM sales WHERE id < 9
+SELECT id, (SELECT DISTINCT id * 2 FROM edges WHERE src > shop * 60), ARRAY(SELECT shop FROM edges ORDER BY 1 LIMIT 2 OFFSET 1) FROM sales WHERE id < 9
+SELECT id, (SELECT count(*) FROM edges) FROM sales WHERE false
+-- Totals of partitions, distinct values and percentiles.
+SELECT id, sum(amount::numeric) OVER (PARTITION BY nullif(shop, 3)), count(*) FILTER (WHERE id > 9) OVER (), max(note) OVER (PARTITION BY shop % 2, id % 3) FROM sales ORDER BY id LIMIT 30
+SELECT nullif(shop, 3), count(*), count(DISTINCT id % 7), sum(DISTINCT id % 7), count(DISTINCT note) FILTER (WHERE id < 50), min(note), count(DISTINCT 1) FILTER (WHERE shop = 1) FROM sales GROUP BY 1
+SELECT count(*), count(DISTINCT shop), sum(DISTINCT id), max(id) FROM sales WHERE note LIKE 'none%'
+SELECT count(DISTINCT shop), count(DISTINCT nullif(id % 9, 0)), grouping(shop) FROM sales GROUP BY ROLLUP (shop)
+SELECT shop, percentile_cont(ARRAY[0.9, NULL, 0, 0.33, 1]) WITHIN GROUP (ORDER BY nullif(id % 977 - 400, 0) / 4.0::float8), percentile_disc(0.3) WITHIN GROUP (ORDER BY id DESC), percentile_disc(shop / 20.0) WITHIN GROUP (ORDER BY id % 3) FILTER (WHERE shop > 2 AND shop < 18) FROM sales GROUP BY shop
+SELECT percentile_disc(ARRAY[0, 0.25, 0.5, 0.75, 1]) WITHIN GROUP (ORDER BY x) FROM unnest('{NaN, -Infinity, -1, 5, Infinity}'::float8[]) x
+-- Frames that rows leave.
+SELECT sum(a), sum(b), sum(c), sum(length(d::text)), sum(e), count(f), sum(g) FROM (SELECT sum(nullif(shop, 2)) OVER w AS a, max(id * 37 % 1009) OVER w AS b, min(id) OVER w AS c, sum(CASE WHEN id % 900 = 0 THEN 0.125 ELSE 0.5 END) OVER w AS d, count(*) FILTER (WHERE shop > 9) OVER w AS e, nullif(sum(CASE WHEN id % 700 = 0 THEN 'NaN' ELSE id::float8 END) OVER w, 'NaN') AS f, sum(CASE WHEN id / 400 % 2 = 0 THEN 1.25 END) OVER w AS g FROM sales WINDOW w AS (PARTITION BY id % 2 ORDER BY id / 3 RANGE BETWEEN 100 PRECEDING AND 20 FOLLOWING)) s
+SELECT md5(string_agg(id::text, ',' ORDER BY nullif(note, 'note 5') < 'note 3', nullif(shop, 4)::text DESC, nullif(amount - 50, 0) NULLS FIRST, id * -922337203685477)) FROM sales WHERE id < 10000

@@ -1,4 +1,6 @@
 package dev.lanternfish.planner;
+import dev.lanternfish.planner.rewrite.JoinPartitionTotals;
+import dev.lanternfish.planner.rewrite.DropConstantKeys;
 
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
@@ -189,7 +191,8 @@ public final class Planner {
         everywhere(LowerSetOperations::apply),
         everywhere(LowerAggregates::apply),
         everywhere(SimplifySubqueries::apply),
-        everywhere(PushDownLimits::apply),
+        everywhere(DropConstantKeys::apply),
+everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
         OrderLabelLists::apply,
@@ -202,10 +205,11 @@ public final class Planner {
         rel -> NarrowShared.rowsAndColumns(rel, outputs),
         everywhere(new SplitRowMembership(estimator, smallRows)::apply),
         everywhere(new CompareWithExtremes(estimator)::apply),
-        everywhere(SplitDistinctAggregates::apply),
+        everywhere(new SplitDistinctAggregates(estimator, smallRows)::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),
         everywhere(rel -> OrderJoins.apply(rel, estimator)),
+new JoinPartitionTotals(estimator, smallRows)::apply,
         everywhere(new HashMoreJoins(estimator, smallRows)::apply),
         everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
         everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),

@@ -19,6 +19,15 @@ public interface Accumulator {
    */
   void add(int[] groups, List<Vector> arguments, int from, int to);
 
+  /**
+   * Takes one row, which {@link #add} was given, out of the first group again.
+   *
+   * @return false if it cannot, and the accumulator is then of no more use
+   */
+  default boolean remove(List<Vector> arguments, int row) {
+    return false;
+  }
+
   /** A group's result in its {@link Values} form. More rows may be added afterwards. */
   @Nullable Object result(int group);
 

@@ -195,17 +195,17 @@ public final class Aggregates {
   private void orderedSets() {
     orderedSet("mode(O) O", use -> new Folds(_ -> new Mode(use.input())));
     for (String types : List.of("(float8, O) O", "(float8[], O) T[]")) {
-      orderedSet("percentile_disc" + types, percentiles(false));
+      orderedSet("percentile_disc" + types, percentiles(Percentile.DISCRETE));
     }
     for (String type : List.of("float8", "interval")) {
-      orderedSet("percentile_cont(float8, T) T".replace("T", type), percentiles(true));
-      orderedSet("percentile_cont(float8[], T) T[]".replace("T", type), percentiles(true));
+      orderedSet("percentile_cont(float8, T) T".replace("T", type), percentiles(Percentile.CONTINUOUS));
+      orderedSet("percentile_cont(float8[], T) T[]".replace("T", type), percentiles(Percentile.CONTINUOUS));
     }
   }
 
-  private static Factory percentiles(boolean continuous) {
+  private static Factory percentiles(Percentile percentile) {
     return use ->
-        new Folds(group -> new Percentiles(continuous, use.groupSize().applyAsLong(group)));
+        new Folds(group -> new Percentiles(percentile, use.groupSize().applyAsLong(group)));
   }
 
   private void orderedSet(String declaration, Factory factory) {

@@ -27,7 +27,13 @@ final class Count implements Accumulator {
   }
 
   @Override
-  public void merge(int[] groups, Vector states) {
+  public boolean remove(List<Vector> arguments, int row) {
+    boolean[] nulls = arguments.isEmpty() ? null : arguments.getFirst().nulls();
+    counts[0] -= nulls != null && nulls[row] ? 0 : 1;
+    return true;
+  }
+
+  @Override public void merge(int[] groups, Vector states) {
     long[] partial = states.longs();
     for (int row = 0; row < states.size(); row++) {
       counts[groups[row]] += partial[row];

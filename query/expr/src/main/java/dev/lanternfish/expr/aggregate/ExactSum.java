@@ -31,6 +31,7 @@ final class ExactSum extends Sum {
   private final Map<Integer, BigDecimal> carried = new HashMap<>();
   private long[] sums = {};
   private short[] scales = {};
+private boolean mixesScales;
 
   ExactSum(SqlType result, boolean average) {
     super(average);
@@ -62,6 +63,25 @@ final class ExactSum extends Sum {
     }
   }
 
+  @Override
+  public boolean remove(List<Vector> arguments, int row) {
+    Object value = arguments.getFirst().get(row);
+    if (value == null) {
+      return true;
+    }
+    // The sum has the scale of its finest term, which a later sum must not keep.
+    if (mixesScales || !carried.isEmpty()) {
+      return false;
+    }
+    BigDecimal term = value instanceof Long whole ? BigDecimal.valueOf(whole) : (BigDecimal) value;
+long unscaled = term.unscaledValue().longValue();
+add(0, -unscaled, term.scale());
+if (--counts[0] == 0) {
+      scales[0] = 0;
+    }
+    return unscaled != Long.MIN_VALUE;
+  }
+
   private void addCompact(
       int[] groups,
       long[] values,
@@ -88,7 +108,8 @@ final class ExactSum extends Sum {
   }
 
   private void addAtOtherScale(int group, long value, int scale) {
-    int common = Math.max(scale, scales[group]);
+    mixesScales |= counts[group] > 1;
+int common = Math.max(scale, scales[group]);
     try {
       sums[group] =
           Math.addExact(

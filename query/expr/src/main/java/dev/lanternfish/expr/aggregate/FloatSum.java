@@ -36,7 +36,16 @@ final class FloatSum extends Sum {
   }
 
   @Override
-  boolean mergesResults() {
+  public boolean remove(List<Vector> arguments, int row) {
+    if (!(arguments.getFirst().get(row) instanceof Double value)) {
+      return true;
+    }
+    counts[0]--;
+    sums.add(0, -value);
+    return Double.isFinite(value);
+  }
+
+  @Override boolean mergesResults() {
     return false;
   }
 

@@ -38,6 +38,12 @@ final class LongExtreme implements Accumulator {
     }
   }
 
+  @Override
+  public boolean remove(List<Vector> arguments, int row) {
+    boolean[] nulls = arguments.getFirst().nulls();
+    return (nulls != null && nulls[row]) || arguments.getFirst().longs()[row] != extremes[0];
+  }
+
   /** Of equal floats the later wins, and NaN is above all. */
   private boolean replaces(long next, long kept) {
     if (!floats) {

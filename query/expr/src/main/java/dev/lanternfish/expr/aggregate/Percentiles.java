@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * the wanted ranks.
  */
 final class Percentiles implements Fold {
-  private final boolean continuous;
+  private final Percentile percentile;
   private final long size;
-  private final Map<Long, @Nullable Object> kept = new HashMap<>();
+  private final Map<Long, Object> kept = new HashMap<>();
   private @Nullable Object fractions;
+  private long[] wanted = {};
   private long rank;
 
-  Percentiles(boolean continuous, long size) {
-    this.continuous = continuous;
+  Percentiles(Percentile percentile, long size) {
+    this.percentile = percentile;
     this.size = size;
   }
 
@@ -33,53 +34,17 @@ final class Percentiles implements Fold {
   public long add(List<Vector> arguments, int row) {
     if (rank == 0) {
       fractions = arguments.get(1).get(row);
-      for (Object fraction :
-          fractions instanceof List<?> several ? several : Collections.singletonList(fractions)) {
-        if (fraction instanceof Double wanted) {
-          kept.put((long) Math.floor(position(wanted)), null);
-          kept.put((long) Math.ceil(position(wanted)), null);
-        }
-      }
+      wanted = percentile.ranks(fractions, size);
     }
-    if (kept.containsKey(rank)) {
-      kept.put(rank, arguments.getFirst().get(row));
+    if (kept.size() < wanted.length && wanted[kept.size()] == rank) {
+      kept.put(rank, requireNonNull(arguments.getFirst().get(row)));
     }
     rank++;
     return 0;
   }
 
-  private double position(double fraction) {
-    if (!(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value " + fraction + " is not between 0 and 1");
-    }
-    return continuous ? fraction * (size - 1) : Math.max(0, Math.ceil(fraction * size) - 1);
-  }
-
   @Override
   public @Nullable Object result() {
-    return fractions instanceof List<?> several
-        ? several.stream().map(this::at).toList()
-        : at(fractions);
-  }
-
-  private @Nullable Object at(@Nullable Object fraction) {
-    if (fraction == null) {
-      return null;
-    }
-    double position = position((Double) fraction);
-    Object low = requireNonNull(kept.get((long) Math.floor(position)));
-    Object high = requireNonNull(kept.get((long) Math.ceil(position)));
-    double share = position % 1;
-    if (share == 0) {
-      return low;
-    }
-    return low instanceof Interval start
-        ? Intervals.add(
-            start,
-            Intervals.scale(
-                Intervals.add((Interval) high, Intervals.negate(start)), part -> part * share))
-        : (Object) ((Double) low + share * ((Double) high - (Double) low));
+    return percentile.of(fractions, size, place -> requireNonNull(kept.get(place)));
   }
 }

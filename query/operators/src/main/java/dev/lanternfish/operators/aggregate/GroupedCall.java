@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * One aggregate call over all the groups in memory. The streams that it returns hold only pauses.
  */
-sealed interface GroupedCall permits DirectCall, SortedCall {
+sealed interface GroupedCall permits DirectCall, SortedCall, PercentileCall {
   /** Adds rows, one for each entry of {@code groups}. */
   Iterator<Page> add(List<Vector> columns, int[] groups, int groupCount);
 

@@ -70,13 +70,27 @@ final class Merge extends AbstractIterator<Page> {
     RowBuffer output = new RowBuffer(types);
     while (!cursors.isEmpty() && output.rows() < Pages.MAX_ROWS && output.dataBytes() < pageBytes) {
       Cursor least = cursors.first();
-      output.addRow(least.current.page, least.row);
-      if (least.advance()) {
-        cursors.changed();
+      Page page = least.current.page;
+      int from = least.row;
+      int end = Math.min(page.getPositionCount(), from + Pages.MAX_ROWS - output.rows());
+      int to = from;
+      // Rows that come from one page in succession, as they do from ordered input, are copied together.
+      boolean more;
+      do {
+        to++;
+        more = least.advance();
+        if (more) {
+          cursors.changed();
+        } else {
+          cursors.dequeue();
+        }
+      } while (more && to < end && cursors.first() == least);
+      if (to - from == 1) {
+        output.addRow(page, from);
       } else {
-        cursors.dequeue();
+        output.add(page, from, to);
       }
     }
-    return output.rows() == 0 ? endOfData() : output.take();
+return output.rows() == 0 ? endOfData() : output.take();
   }
 }

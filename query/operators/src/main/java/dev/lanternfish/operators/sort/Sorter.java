@@ -35,7 +35,7 @@ public final class Sorter implements Stage {
    */
   private static final int FAN_IN = 16;
 
-  private static final int SORTING_BYTES_PER_ROW = 24;
+  private static final int SORTING_BYTES_PER_ROW = 48;
 
   private record SpilledRun(SpillFile file, int generation) {}
 

@@ -24,15 +24,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate over each row's frame. A frame that only grows at its end goes on from the last one.
- * Any other starts afresh, but takes whole blocks of rows from partial results that are computed
- * once.
- */
+ * An aggregate over each row's frame. A frame goes on from the last one: it adds the rows that enter, and takes out those that leave as long as the aggregate mostly can. Otherwise it starts afresh, but takes whole blocks of rows from partial results that are computed once.
+*/
 final class FramedAggregate implements WindowFunction {
   private static final int BLOCK_ROWS = 256;
   private static final int BLOCKS_IN_LARGER = 16;
   private static final int BYTES_PER_BLOCK = 400;
   private static final int MOST_SUFFIXES = 2048;
+private static final int FIRST_CREDIT = 1 << 16;
+private static final int CREDIT_PER_ROW = 32;
 
   /** All zeros: there is one group. */
   private static final int[] GROUPS = new int[Pages.MAX_ROWS];
@@ -61,6 +61,15 @@ final class FramedAggregate implements WindowFunction {
   private @Nullable Vector suffixes;
 
   private long pivot;
+
+/** The rows that the accumulator has, but the current row's frame no longer does. */
+private long leavingFrom;
+
+private long leavingTo;
+
+/** What has been saved by taking rows out, less what has been added again where that failed. */
+private long credit = FIRST_CREDIT;
+
   private long frameStart;
   private long begunRow = -1;
   private Accumulator accumulator;
@@ -97,6 +106,15 @@ final class FramedAggregate implements WindowFunction {
       begunRow = row.number();
       begin(frames.spans());
     }
+    for (; leavingFrom < leavingTo && !row.hasWorkedEnough(); leavingFrom++) {
+      if (!remove(leavingFrom)) {
+        credit -= covered.size();
+        leavingTo = leavingFrom;
+        accumulator = newAccumulator();
+        missing.clear();
+        missing.add(covered);
+      }
+    }
     while (!missing.isEmpty() && !row.hasWorkedEnough()) {
       Frames.Span span = missing.removeFirst();
       long next = span.start() + addFirstOf(span);
@@ -104,7 +122,25 @@ final class FramedAggregate implements WindowFunction {
         missing.addFirst(new Frames.Span(next, span.end()));
       }
     }
-    return missing.isEmpty();
+    return missing.isEmpty() && leavingFrom >= leavingTo;
+  }
+
+  /** While it does, the accumulator is given rows only, and no partial results. */
+  private boolean takesRowsOut() {
+    return stateType != null && credit > 0 && call.frame().exclusion() == Window.Exclusion.NO_OTHERS;
+  }
+
+  private boolean remove(long number) {
+    Chunk chunk = row.rows().chunkOf(number);
+    List<Vector> columns = row.rows().contents(chunk).columns();
+    int position = (int) (number - chunk.firstRow);
+    row.addWork(1);
+    credit = Math.min(credit + CREDIT_PER_ROW, FIRST_CREDIT + CREDIT_PER_ROW * covered.size());
+    return !passesFilter(columns, position) || accumulator.remove(Lists.transform(call.arguments(), columns::get), position);
+  }
+
+  private boolean passesFilter(List<Vector> columns, int position) {
+    return call.filter() == null || Boolean.TRUE.equals(columns.get(call.filter()).get(position));
   }
 
   @Override
@@ -133,7 +169,17 @@ final class FramedAggregate implements WindowFunction {
 
   private void begin(List<Frames.Span> frame) {
     Frames.Span first = frame.getFirst();
-    if (slides(frame)) {
+    if (takesRowsOut() && first.start() > covered.start() && first.start() < covered.end() && first.end() >= covered.end()) {
+      leavingFrom = covered.start();
+      leavingTo = first.start();
+      changed = true;
+      if (first.end() > covered.end()) {
+        missing.add(new Frames.Span(covered.end(), first.end()));
+      }
+      covered = first;
+      return;
+    }
+    if (!takesRowsOut() && slides(frame)) {
       frameStart = first.start();
       changed = true;
       if (first.end() > covered.end()) {
@@ -150,8 +196,10 @@ final class FramedAggregate implements WindowFunction {
     suffixes = null;
     changed = !grows || first.end() > covered.end();
     if (!grows) {
-      accumulator = newAccumulator();
-    }
+accumulator = newAccumulator();
+// A frame that goes back is added up again too.
+credit -= first.start() < covered.end() ? first.size() : 0;
+}
     for (Frames.Span span : grows ? List.of(new Frames.Span(covered.end(), first.end())) : frame) {
       if (span.size() > 0) {
         missing.add(span);
@@ -215,13 +263,14 @@ final class FramedAggregate implements WindowFunction {
   /** Adds a block or some rows from the start of the span, and returns how many rows that was. */
   private long addFirstOf(Frames.Span span) {
     long start = span.start();
-    if (stateType == null || start % BLOCK_ROWS != 0 || span.size() < BLOCK_ROWS) {
+    if (stateType == null || takesRowsOut()) {
+return addRows(accumulator, start, span.end());
+}
+if (start % BLOCK_ROWS != 0 || span.size() < BLOCK_ROWS) {
       return addRows(
           accumulator,
           start,
-          stateType == null
-              ? span.end()
-              : Math.min(span.end(), start + BLOCK_ROWS - start % BLOCK_ROWS));
+          Math.min(span.end(), start + BLOCK_ROWS - start % BLOCK_ROWS));
     }
     // A larger block is made from smaller ones, once the last of those is there.
     long size = BLOCK_ROWS;
@@ -267,7 +316,7 @@ final class FramedAggregate implements WindowFunction {
       target.add(GROUPS, arguments, from, to);
     } else {
       for (int position = from; position < to; position++) {
-        if (Boolean.TRUE.equals(columns.get(call.filter()).get(position))) {
+        if (passesFilter(columns, position)) {
           target.add(GROUPS, arguments, position, position + 1);
         }
       }

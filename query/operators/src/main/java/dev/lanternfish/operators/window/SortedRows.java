@@ -1,4 +1,5 @@
 package dev.lanternfish.operators.window;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -194,14 +195,12 @@ final class SortedRows {
     keys.forEach(
         (run, itsKeys) -> {
           IntComparator order = PageOrder.of(page, types, itsKeys);
-          starts.put(
-              run,
-              IntStream.range(0, page.getPositionCount())
-                  .filter(
-                      row ->
-                          row == 0 ? startsAtFirstRow.test(run) : order.compare(row - 1, row) != 0)
-                  .toArray());
-        });
+          IntArrayList found = new IntArrayList();
+for (int row = 0; row < page.getPositionCount(); row++) {
+if (row == 0 ? startsAtFirstRow.test(run) : order.compare(row - 1, row) != 0) { found.add(row); }
+}
+starts.put(run, found.toIntArray());
+});
     return new Contents(page, Pages.vectors(page, types), starts);
   }
 }

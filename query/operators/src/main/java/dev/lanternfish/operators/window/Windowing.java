@@ -1,4 +1,6 @@
 package dev.lanternfish.operators.window;
+import io.trino.spi.PageBuilder;
+import com.google.common.collect.Lists;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.type.SqlType;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Windowing implements Stage {
   private static final long CHUNK_BYTES = 256 << 10;
 
-  private final Window node;
+  private final List<SqlType> resultTypes;
   private final @Nullable Sorter sorter;
   private final RowBuffer arriving;
   private final SortedRows rows;
@@ -42,7 +44,7 @@ public final class Windowing implements Stage {
   private long pagesSinceOutput;
 
   public Windowing(Window node, OperatorContext context) {
-    this.node = node;
+    resultTypes = node.functions().stream().map(Window.Function::type).toList();
     List<SqlType> types = node.input().types();
     List<SortKey> partitionKeys =
         node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
@@ -136,14 +138,15 @@ public final class Windowing implements Stage {
   private Page computePage(long end) {
     Chunk chunk = rows.chunkOf(next);
     int from = (int) (next - chunk.firstRow);
-    List<List<?>> results = new ArrayList<>();
+    PageBuilder results = new PageBuilder((int) (chunk.endRow - next), Lists.transform(resultTypes, SqlType::blockType));
     for (current.resetWork();
         next < chunk.endRow && !current.hasWorkedEnough() && isReady(end) && prepare();
         next++) {
-      @Nullable Object[] values = new Object[functions.size()];
-      Arrays.setAll(values, i -> functions.get(i).value());
-      results.add(Arrays.asList(values));
-      pagesSinceOutput = 0;
+      results.declarePosition();
+for (int i = 0; i < functions.size(); i++) {
+Values.write(resultTypes.get(i), results.getBlockBuilder(i), functions.get(i).value());
+}
+pagesSinceOutput = 0;
     }
     Spilling.require(
         functionMemory,
@@ -152,8 +155,8 @@ public final class Windowing implements Stage {
     return results.isEmpty()
         ? Pages.PAUSE
         : Pages.sideBySide(
-            Pages.copyRange(rows.contents(chunk).page(), from, from + results.size()),
-            Values.page(node.functions().stream().map(Window.Function::type).toList(), results));
+            Pages.copyRange(rows.contents(chunk).page(), from, from + results.getPositionCount()),
+            results.build());
   }
 
   private boolean prepare() {
