@@ -1,6 +1,4 @@
 package dev.lanternfish.planner;
-import dev.lanternfish.planner.rewrite.JoinPartitionTotals;
-import dev.lanternfish.planner.rewrite.DropConstantKeys;
 
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.plan.DistributedPlan;
@@ -33,10 +31,12 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
+import dev.lanternfish.planner.rewrite.DropConstantKeys;
 import dev.lanternfish.planner.rewrite.ExpandWith;
 import dev.lanternfish.planner.rewrite.FoldConstants;
 import dev.lanternfish.planner.rewrite.HashMoreJoins;
 import dev.lanternfish.planner.rewrite.InlineAliases;
+import dev.lanternfish.planner.rewrite.JoinPartitionTotals;
 import dev.lanternfish.planner.rewrite.LowerAggregates;
 import dev.lanternfish.planner.rewrite.LowerSetOperations;
 import dev.lanternfish.planner.rewrite.LowerValues;
@@ -192,7 +192,7 @@ public final class Planner {
         everywhere(LowerAggregates::apply),
         everywhere(SimplifySubqueries::apply),
         everywhere(DropConstantKeys::apply),
-everywhere(PushDownLimits::apply),
+        everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
         OrderLabelLists::apply,
@@ -209,7 +209,7 @@ everywhere(PushDownLimits::apply),
         everywhere(UnmatchedToAnti::apply),
         everywhere(RaiseCostlyExists::apply),
         everywhere(rel -> OrderJoins.apply(rel, estimator)),
-new JoinPartitionTotals(estimator, smallRows)::apply,
+        new JoinPartitionTotals(estimator, smallRows)::apply,
         everywhere(new HashMoreJoins(estimator, smallRows)::apply),
         everywhere(rel -> SkipDroppedGroups.apply(rel, estimator)),
         everywhere(rel -> StreamLargeGroups.apply(rel, estimator)),

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A piece of a scan that any node can read: the row groups that start in a range of a file, or a
- * whole text file.
+ * A piece of a scan that any node can read: the row groups or records that start in a range of a
+ * file.
  *
  * @param rows an estimate
  * @param deletes the Iceberg delete files that apply to it

@@ -1,5 +1,4 @@
 package dev.lanternfish.bench;
-import dev.lanternfish.bench.sql.EverydayBench;
 
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
@@ -11,6 +10,7 @@ import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
+import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
@@ -35,7 +35,7 @@ import picocli.CommandLine.Command;
       AnalystsBench.class,
       WaitingBench.class,
       SqlBench.class,
-EverydayBench.class,
+      EverydayBench.class,
       ClientsBench.class,
       FaultsBench.class,
     })

@@ -198,8 +198,11 @@ public final class Aggregates {
       orderedSet("percentile_disc" + types, percentiles(Percentile.DISCRETE));
     }
     for (String type : List.of("float8", "interval")) {
-      orderedSet("percentile_cont(float8, T) T".replace("T", type), percentiles(Percentile.CONTINUOUS));
-      orderedSet("percentile_cont(float8[], T) T[]".replace("T", type), percentiles(Percentile.CONTINUOUS));
+      orderedSet(
+          "percentile_cont(float8, T) T".replace("T", type), percentiles(Percentile.CONTINUOUS));
+      orderedSet(
+          "percentile_cont(float8[], T) T[]".replace("T", type),
+          percentiles(Percentile.CONTINUOUS));
     }
   }
 

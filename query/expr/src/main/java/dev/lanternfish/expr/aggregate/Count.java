@@ -33,7 +33,8 @@ final class Count implements Accumulator {
     return true;
   }
 
-  @Override public void merge(int[] groups, Vector states) {
+  @Override
+  public void merge(int[] groups, Vector states) {
     long[] partial = states.longs();
     for (int row = 0; row < states.size(); row++) {
       counts[groups[row]] += partial[row];

@@ -31,7 +31,7 @@ final class ExactSum extends Sum {
   private final Map<Integer, BigDecimal> carried = new HashMap<>();
   private long[] sums = {};
   private short[] scales = {};
-private boolean mixesScales;
+  private boolean mixesScales;
 
   ExactSum(SqlType result, boolean average) {
     super(average);
@@ -74,9 +74,9 @@ private boolean mixesScales;
       return false;
     }
     BigDecimal term = value instanceof Long whole ? BigDecimal.valueOf(whole) : (BigDecimal) value;
-long unscaled = term.unscaledValue().longValue();
-add(0, -unscaled, term.scale());
-if (--counts[0] == 0) {
+    long unscaled = term.unscaledValue().longValue();
+    add(0, -unscaled, term.scale());
+    if (--counts[0] == 0) {
       scales[0] = 0;
     }
     return unscaled != Long.MIN_VALUE;
@@ -109,7 +109,7 @@ if (--counts[0] == 0) {
 
   private void addAtOtherScale(int group, long value, int scale) {
     mixesScales |= counts[group] > 1;
-int common = Math.max(scale, scales[group]);
+    int common = Math.max(scale, scales[group]);
     try {
       sums[group] =
           Math.addExact(

@@ -45,7 +45,8 @@ final class FloatSum extends Sum {
     return Double.isFinite(value);
   }
 
-  @Override boolean mergesResults() {
+  @Override
+  boolean mergesResults() {
     return false;
   }
 

@@ -1,15 +1,15 @@
 package dev.lanternfish.expr.aggregate;
-import dev.lanternfish.core.SqlState;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.type.Interval;
-import java.util.Collections;
-import dev.lanternfish.expr.value.Intervals;
-import java.util.function.LongFunction;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Interval;
+import dev.lanternfish.expr.value.Intervals;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** percentile_cont and percentile_disc of values in order, of which they need only a few. */
 public enum Percentile {

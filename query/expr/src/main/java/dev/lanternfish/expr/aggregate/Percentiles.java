@@ -2,12 +2,7 @@ package dev.lanternfish.expr.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.Interval;
-import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.expr.vector.Vector;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

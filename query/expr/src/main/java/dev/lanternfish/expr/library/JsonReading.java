@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.library;
 
 import com.google.common.primitives.Ints;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -14,16 +15,14 @@ import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looking into json and jsonb. */
@@ -32,10 +31,11 @@ final class JsonReading {
 
   static void declare(Library library) {
     for (String type : List.of("json", "jsonb")) {
+      boolean unique = type.equals("jsonb");
       Map<String, Function<Row, @Nullable String>> lookups =
           Map.of(
               "->(J, text)",
-              row -> member(row.text(0), row.text(1)),
+              row -> member(row.text(0), row.text(1), unique),
               // A jsonb scalar counts as an array of one.
               "->(J, int4)",
               row ->
@@ -45,11 +45,13 @@ final class JsonReading {
                           : row.text(0),
                       row.integer(1)),
               "#>(J, text[])",
-              row -> follow(row.text(0), row.array(1)),
+              row -> follow(row.text(0), row.array(1), unique),
               "J_extract_path(J, text...)",
               row ->
                   follow(
-                      row.text(0), IntStream.range(1, row.count()).mapToObj(row::text).toList()));
+                      row.text(0),
+                      IntStream.range(1, row.count()).mapToObj(row::text).toList(),
+                      unique));
       lookups.forEach(
           (call, lookup) -> {
             library.add((call + " J").replace("J", type), lookup::apply);
@@ -89,14 +91,8 @@ final class JsonReading {
     for (String type : List.of("text", "json", "jsonb")) {
       library.add("is json(" + type + ", text) bool", row -> isJson(row.text(0), row.text(1)));
     }
-    library.add(
-        "?|(jsonb, text[]) bool",
-        row ->
-            row.array(1).stream().filter(Objects::nonNull).anyMatch(keys(row.text(0))::contains));
-    library.add(
-        "?&(jsonb, text[]) bool",
-        row ->
-            row.array(1).stream().filter(Objects::nonNull).allMatch(keys(row.text(0))::contains));
+    library.add("?|(jsonb, text[]) bool", row -> hasKeys(row, true));
+    library.add("?&(jsonb, text[]) bool", row -> hasKeys(row, false));
     Map.of("jsonb_exists", "?", "jsonb_exists_any", "?|", "jsonb_exists_all", "?&")
         .forEach(library::alias);
     library.add("jsonb_contains(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
@@ -118,7 +114,7 @@ final class JsonReading {
     if (JsonText.shape(row.text(0)) != Shape.OBJECT) {
       throw Errors.invalidParameter("the JSON value is not an object");
     }
-    String json = member(row.text(0), row.text(1));
+    String json = member(row.text(0), row.text(1), false);
     if (json == null || JsonText.shape(json) == Shape.NULL) {
       return null;
     }
@@ -146,10 +142,11 @@ final class JsonReading {
     return JsonText.parts(row.text(0));
   }
 
-  private static @Nullable String member(String json, String key) {
+  /** Of equal keys the last counts, so only where keys are unique does the first end the search. */
+  private static @Nullable String member(String json, String key, boolean unique) {
     String last = null;
     if (JsonText.shape(json) == Shape.OBJECT) {
-      for (JsonCursor part = new JsonCursor(json); part.next(); ) {
+      for (JsonCursor part = new JsonCursor(json); (last == null || !unique) && part.next(); ) {
         last = part.hasKey(key) ? part.value() : last;
       }
     }
@@ -163,30 +160,43 @@ final class JsonReading {
     return position >= 0 && position < elements.size() ? elements.get(position).json() : null;
   }
 
-  private static @Nullable String follow(String json, List<?> path) {
+  private static @Nullable String follow(String json, List<?> path, boolean unique) {
     String current = json.strip();
     for (Object step : path) {
       if (current == null || !(step instanceof String key)) {
         return null;
       }
       Integer index = JsonText.shape(current) == Shape.ARRAY ? Ints.tryParse(key) : null;
-      current = index == null ? member(current, key) : element(current, index);
+      current = index == null ? member(current, key, unique) : element(current, index);
     }
     return current;
   }
 
+  /** Whether it has any of the keys, or else all of them. */
+  private static boolean hasKeys(Row row, boolean any) {
+    Set<String> keys = keys(row.text(0));
+    for (Object key : row.array(1)) {
+      if (key != null && keys.contains(key) == any) {
+        return any;
+      }
+    }
+    return !any;
+  }
+
   /** An object's keys, an array's strings, or a string itself. */
   private static Set<String> keys(String json) {
-    Stream<String> quoted =
-        switch (JsonText.shape(json)) {
-          case OBJECT -> JsonText.parts(json).stream().map(part -> JsonText.quote(part.key()));
-          case ARRAY -> JsonText.parts(json).stream().map(Part::json);
-          default -> Stream.of(json);
-        };
-    return quoted
-        .filter(value -> JsonText.shape(value) == Shape.STRING)
-        .map(JsonText::unquote)
-        .collect(Collectors.toSet());
+    Shape shape = JsonText.shape(json);
+    Set<String> keys = new HashSet<>();
+    for (JsonCursor part = new JsonCursor(shape == Shape.STRING ? "[" + json + "]" : json);
+        part.next(); ) {
+      Effort.spend(2 * Effort.OBJECT_BYTES);
+      if (shape == Shape.OBJECT) {
+        keys.add(part.key());
+      } else if (JsonText.shape(part.value()) == Shape.STRING) {
+        keys.add(JsonText.unquote(part.value()));
+      }
+    }
+    return keys;
   }
 
   /** Only at the top does an array contain a bare scalar. */
@@ -198,8 +208,13 @@ final class JsonReading {
 
   private static boolean containsAlike(String outer, String inner) {
     Shape shape = JsonText.shape(outer);
-    if (shape != JsonText.shape(inner) || !JsonText.isContainer(outer)) {
-      return JsonText.compare(outer, inner) == 0;
+    if (shape != JsonText.shape(inner)) {
+      return false;
+    }
+    if (shape != Shape.OBJECT && shape != Shape.ARRAY) {
+      // Only a number has two spellings in a jsonb, and only with a point.
+      boolean respelled = shape == Shape.NUMBER && (outer.contains(".") || inner.contains("."));
+      return respelled ? JsonText.compare(outer, inner) == 0 : outer.equals(inner);
     }
     for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) {
       if (!hasPart(outer, wanted.key(), wanted.value())) {
@@ -211,8 +226,11 @@ final class JsonReading {
 
   private static boolean hasPart(String outer, String key, String value) {
     for (JsonCursor part = new JsonCursor(outer); part.next(); ) {
-      if (part.hasKey(key) && containsAlike(part.value(), value)) {
-        return true;
+      if (part.hasKey(key)) {
+        boolean found = containsAlike(part.value(), value);
+        if (found || !key.isEmpty()) {
+          return found;
+        }
       }
     }
     return false;

@@ -11,6 +11,11 @@ public final class JsonCursor {
   private final boolean object;
   private int keyStart;
   private int keyEnd;
+  private boolean keyIsEscaped;
+
+  /** Whether the last string that was passed has an escape. */
+  private boolean escaped;
+
   private int start;
   private int end;
 
@@ -36,6 +41,7 @@ public final class JsonCursor {
     if (object) {
       keyStart = position;
       keyEnd = afterString(position);
+      keyIsEscaped = escaped;
       position = skipSpace(skipSpace(keyEnd) + 1);
     }
     start = position;
@@ -52,7 +58,7 @@ public final class JsonCursor {
     int length = keyEnd - keyStart - 2;
     return !object
         ? key.isEmpty()
-        : json.indexOf('\\', keyStart, keyEnd) >= 0
+        : keyIsEscaped
             ? key().equals(key)
             : length == key.length() && json.startsWith(key, keyStart + 1);
   }
@@ -84,19 +90,15 @@ public final class JsonCursor {
   }
 
   private int afterString(int opening) {
-    int quote = opening;
-    int before;
-    do {
-      quote = json.indexOf('"', quote + 1);
-      if (quote < 0) {
-        throw Errors.invalidText(SqlType.JSON);
+    int position = opening + 1;
+    escaped = false;
+    for (char c; (c = at(position)) != '"'; position++) {
+      if (c == '\\') {
+        escaped = true;
+        position++;
       }
-      before = quote - 1;
-      while (before > opening && json.charAt(before) == '\\') {
-        before--;
-      }
-    } while ((quote - before) % 2 == 0);
-    return quote + 1;
+    }
+    return position + 1;
   }
 
   private int skipSpace(int from) {

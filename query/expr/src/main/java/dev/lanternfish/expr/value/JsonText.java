@@ -7,12 +7,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.value.JsonText.Part;
+import dev.lanternfish.expr.value.JsonText.Shape;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -40,6 +43,9 @@ public final class JsonText {
                   .build())
           .build();
 
+  private static final CharMatcher NEEDS_ESCAPE =
+      CharMatcher.forPredicate(c -> c < ' ' || c == '"' || c == '\\').precomputed();
+
   /** The order of a jsonb object's keys. */
   public static final Comparator<String> KEY_ORDER =
       Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Texts::compare);
@@ -64,7 +70,7 @@ public final class JsonText {
   private JsonText() {}
 
   public static Shape shape(String json) {
-    return switch (json.stripLeading().charAt(0)) {
+    return switch ((json.charAt(0) > ' ' ? json : json.stripLeading()).charAt(0)) {
       case '{' -> Shape.OBJECT;
       case '[' -> Shape.ARRAY;
       case '"' -> Shape.STRING;
@@ -114,6 +120,9 @@ public final class JsonText {
 
   public static String quote(String text) {
     Effort.spend(4L * text.length());
+    if (!NEEDS_ESCAPE.matchesAnyOf(text)) {
+      return '"' + text + '"';
+    }
     StringBuilder out = new StringBuilder(text.length() + 2).append('"');
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
@@ -180,12 +189,13 @@ public final class JsonText {
         while (parser.nextValue() != JsonToken.END_OBJECT) {
           members.put(checkString(parser.currentName()), print(parser, numbers));
         }
-        return Texts.join(
-            members.entrySet().stream()
-                .map(member -> quote(member.getKey()) + ": " + member.getValue()),
-            ", ",
-            "{",
-            "}");
+        StringBuilder out = new StringBuilder("{");
+        members.forEach(
+            (key, value) ->
+                Texts.append(
+                    out.append(out.length() > 1 ? ", " : "").append(quote(key)).append(": "),
+                    value));
+        return out.append('}').toString();
       }
       case START_ARRAY -> {
         StringBuilder out = new StringBuilder("[");
@@ -211,8 +221,11 @@ public final class JsonText {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
     }
-    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
-      throw Errors.invalidText(SqlType.JSON);
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        throw Errors.invalidText(SqlType.JSON);
+      }
     }
     return text;
   }

@@ -38,7 +38,9 @@ final class Groups {
     for (AggregateCall call : node.calls()) {
       calls.add(
           SortedCall.isNeededFor(call)
-              ? (PercentileCall.serves(call) ? new PercentileCall(call, inputTypes, context) : new SortedCall(call, inputTypes, context))
+              ? (PercentileCall.serves(call)
+                  ? new PercentileCall(call, inputTypes, context)
+                  : new SortedCall(call, inputTypes, context))
               : new DirectCall(
                   call,
                   node.step(),

@@ -1,34 +1,36 @@
 package dev.lanternfish.operators.aggregate;
-import static java.util.Objects.requireNonNull;
-import dev.lanternfish.core.type.Values;
-import java.util.Iterator;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.lanternfish.exec.memory.Reservation;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.exec.OperatorContext;
-import java.util.List;
-import dev.lanternfish.expr.vector.Vector;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import dev.lanternfish.plan.AggregateCall;
-import dev.lanternfish.core.type.Layout;
-import java.util.Arrays;
-import io.trino.spi.block.Block;
-import dev.lanternfish.operators.stage.Spilling;
-import com.google.common.collect.Iterators;
-import dev.lanternfish.operators.stage.Pages;
-import java.util.Set;
-import io.trino.spi.Page;
-import java.util.function.Supplier;
-import dev.lanternfish.core.type.SqlType;
-import java.util.function.LongToIntFunction;
-import dev.lanternfish.expr.aggregate.Percentile;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import dev.lanternfish.core.type.Layout;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.memory.Reservation;
+import dev.lanternfish.expr.aggregate.Percentile;
+import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.stage.Pages;
+import dev.lanternfish.operators.stage.Spilling;
+import dev.lanternfish.plan.AggregateCall;
+import io.trino.spi.Page;
+import io.trino.spi.block.Block;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A percentile of numbers or times. While the rows fit in memory, it finds the few ranks that it
- * needs by partitioning, with no sort. When memory is refused it hands them to a {@link SortedCall}.
+ * needs by partitioning, with no sort. When memory is refused it hands them to a {@link
+ * SortedCall}.
  */
 final class PercentileCall implements GroupedCall {
   /** A selection cannot pause, so it must be short enough not to hold a thread for long. */
@@ -77,7 +79,9 @@ final class PercentileCall implements GroupedCall {
     this.groupCount = groupCount;
     Batch batch =
         new Batch(
-            columns.get(call.arguments().getFirst()), columns.get(call.arguments().getLast()), groups.clone());
+            columns.get(call.arguments().getFirst()),
+            columns.get(call.arguments().getLast()),
+            groups.clone());
     batches.add(batch);
     rows += groups.length;
     heldBytes +=
@@ -168,7 +172,8 @@ final class PercentileCall implements GroupedCall {
     int size = starts[group + 1] - start;
     boolean descending = call.orderBy().getFirst().descending();
     LongToIntFunction place = rank -> start + (int) (descending ? size - 1 - rank : rank);
-    int[] places = Arrays.stream(percentile.ranks(fractions[group], size)).mapToInt(place).sorted().toArray();
+    int[] places =
+        Arrays.stream(percentile.ranks(fractions[group], size)).mapToInt(place).sorted().toArray();
     select(start, start + size, places, 0, places.length);
     return percentile.of(
         fractions[group],
@@ -186,8 +191,10 @@ final class PercentileCall implements GroupedCall {
     }
     long pivot = keys[ThreadLocalRandom.current().nextInt(from, to)];
     int less = moveToFront(from, to, pivot);
-    // The pivot's equals are split off only once they are the least, which is soon if they are many.
-    int split = less > from ? less : pivot == Long.MAX_VALUE ? to : moveToFront(from, to, pivot + 1);
+    // The pivot's equals are split off only once they are the least, which is soon if they are
+    // many.
+    int split =
+        less > from ? less : pivot == Long.MAX_VALUE ? to : moveToFront(from, to, pivot + 1);
     int middle = first;
     while (middle < end && places[middle] < split) {
       middle++;
@@ -196,7 +203,9 @@ final class PercentileCall implements GroupedCall {
     select(split, to, places, middle, end);
   }
 
-  /** Moves the keys below the bound to the front, with no branch to mispredict, and finds their end. */
+  /**
+   * Moves the keys below the bound to the front, with no branch to mispredict, and finds their end.
+   */
   private int moveToFront(int from, int to, long bound) {
     int end = from;
     for (int i = from; i < to; i++) {

@@ -74,7 +74,8 @@ final class Merge extends AbstractIterator<Page> {
       int from = least.row;
       int end = Math.min(page.getPositionCount(), from + Pages.MAX_ROWS - output.rows());
       int to = from;
-      // Rows that come from one page in succession, as they do from ordered input, are copied together.
+      // Rows that come from one page in succession, as they do from ordered input, are copied
+      // together.
       boolean more;
       do {
         to++;
@@ -91,6 +92,6 @@ final class Merge extends AbstractIterator<Page> {
         output.add(page, from, to);
       }
     }
-return output.rows() == 0 ? endOfData() : output.take();
+    return output.rows() == 0 ? endOfData() : output.take();
   }
 }

@@ -1,7 +1,4 @@
 package dev.lanternfish.operators.sort;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.lanternfish.operators.hash.GroupTable;
 
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -12,10 +9,13 @@ import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.DecimalVector;
 import dev.lanternfish.expr.vector.Vector;
+import dev.lanternfish.operators.hash.GroupTable;
 import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Orders the rows of one page. It flattens each key first, so a comparison reads only arrays. */
 public final class PageOrder {
   /** Fewer rows are compared sooner than their digits are counted. */
-private static final int RADIX_ROWS = 512;
+  private static final int RADIX_ROWS = 512;
 
-private static final int RANKED_AT_ONCE = 4096;
-private static final int ROWS_PER_RANK = 16;
+  private static final int RANKED_AT_ONCE = 4096;
+  private static final int ROWS_PER_RANK = 16;
 
-private PageOrder() {}
+  private PageOrder() {}
 
   /** The rows' numbers in order. Equal rows keep their order. */
   static int[] sort(Page page, List<SqlType> types, List<SortKey> keys) {
@@ -122,7 +122,7 @@ private PageOrder() {}
       return (a, b) -> bytes.compare(a, bytes, b);
     }
     long[] longs = longs(column);
-if (longs != null) {
+    if (longs != null) {
       return (a, b) -> Long.compare(longs[a], longs[b]);
     }
     Object[] values = IntStream.range(0, column.size()).mapToObj(column::get).toArray();

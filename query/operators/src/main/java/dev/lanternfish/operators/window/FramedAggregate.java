@@ -24,15 +24,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate over each row's frame. A frame goes on from the last one: it adds the rows that enter, and takes out those that leave as long as the aggregate mostly can. Otherwise it starts afresh, but takes whole blocks of rows from partial results that are computed once.
-*/
+ * An aggregate over each row's frame. A frame goes on from the last one: it adds the rows that
+ * enter, and takes out those that leave as long as the aggregate mostly can. Otherwise it starts
+ * afresh, but takes whole blocks of rows from partial results that are computed once.
+ */
 final class FramedAggregate implements WindowFunction {
   private static final int BLOCK_ROWS = 256;
   private static final int BLOCKS_IN_LARGER = 16;
   private static final int BYTES_PER_BLOCK = 400;
   private static final int MOST_SUFFIXES = 2048;
-private static final int FIRST_CREDIT = 1 << 16;
-private static final int CREDIT_PER_ROW = 32;
+  private static final int FIRST_CREDIT = 1 << 16;
+  private static final int CREDIT_PER_ROW = 32;
 
   /** All zeros: there is one group. */
   private static final int[] GROUPS = new int[Pages.MAX_ROWS];
@@ -62,13 +64,13 @@ private static final int CREDIT_PER_ROW = 32;
 
   private long pivot;
 
-/** The rows that the accumulator has, but the current row's frame no longer does. */
-private long leavingFrom;
+  /** The rows that the accumulator has, but the current row's frame no longer does. */
+  private long leavingFrom;
 
-private long leavingTo;
+  private long leavingTo;
 
-/** What has been saved by taking rows out, less what has been added again where that failed. */
-private long credit = FIRST_CREDIT;
+  /** What has been saved by taking rows out, less what has been added again where that failed. */
+  private long credit = FIRST_CREDIT;
 
   private long frameStart;
   private long begunRow = -1;
@@ -127,7 +129,9 @@ private long credit = FIRST_CREDIT;
 
   /** While it does, the accumulator is given rows only, and no partial results. */
   private boolean takesRowsOut() {
-    return stateType != null && credit > 0 && call.frame().exclusion() == Window.Exclusion.NO_OTHERS;
+    return stateType != null
+        && credit > 0
+        && call.frame().exclusion() == Window.Exclusion.NO_OTHERS;
   }
 
   private boolean remove(long number) {
@@ -136,7 +140,8 @@ private long credit = FIRST_CREDIT;
     int position = (int) (number - chunk.firstRow);
     row.addWork(1);
     credit = Math.min(credit + CREDIT_PER_ROW, FIRST_CREDIT + CREDIT_PER_ROW * covered.size());
-    return !passesFilter(columns, position) || accumulator.remove(Lists.transform(call.arguments(), columns::get), position);
+    return !passesFilter(columns, position)
+        || accumulator.remove(Lists.transform(call.arguments(), columns::get), position);
   }
 
   private boolean passesFilter(List<Vector> columns, int position) {
@@ -169,7 +174,10 @@ private long credit = FIRST_CREDIT;
 
   private void begin(List<Frames.Span> frame) {
     Frames.Span first = frame.getFirst();
-    if (takesRowsOut() && first.start() > covered.start() && first.start() < covered.end() && first.end() >= covered.end()) {
+    if (takesRowsOut()
+        && first.start() > covered.start()
+        && first.start() < covered.end()
+        && first.end() >= covered.end()) {
       leavingFrom = covered.start();
       leavingTo = first.start();
       changed = true;
@@ -196,10 +204,10 @@ private long credit = FIRST_CREDIT;
     suffixes = null;
     changed = !grows || first.end() > covered.end();
     if (!grows) {
-accumulator = newAccumulator();
-// A frame that goes back is added up again too.
-credit -= first.start() < covered.end() ? first.size() : 0;
-}
+      accumulator = newAccumulator();
+      // A frame that goes back is added up again too.
+      credit -= first.start() < covered.end() ? first.size() : 0;
+    }
     for (Frames.Span span : grows ? List.of(new Frames.Span(covered.end(), first.end())) : frame) {
       if (span.size() > 0) {
         missing.add(span);
@@ -264,13 +272,11 @@ credit -= first.start() < covered.end() ? first.size() : 0;
   private long addFirstOf(Frames.Span span) {
     long start = span.start();
     if (stateType == null || takesRowsOut()) {
-return addRows(accumulator, start, span.end());
-}
-if (start % BLOCK_ROWS != 0 || span.size() < BLOCK_ROWS) {
+      return addRows(accumulator, start, span.end());
+    }
+    if (start % BLOCK_ROWS != 0 || span.size() < BLOCK_ROWS) {
       return addRows(
-          accumulator,
-          start,
-          Math.min(span.end(), start + BLOCK_ROWS - start % BLOCK_ROWS));
+          accumulator, start, Math.min(span.end(), start + BLOCK_ROWS - start % BLOCK_ROWS));
     }
     // A larger block is made from smaller ones, once the last of those is there.
     long size = BLOCK_ROWS;

@@ -1,5 +1,4 @@
 package dev.lanternfish.operators.window;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import dev.lanternfish.operators.window.Chunk.Contents;
 import dev.lanternfish.operators.window.Chunk.Run;
 import dev.lanternfish.plan.SortKey;
 import io.trino.spi.Page;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,11 +195,13 @@ final class SortedRows {
         (run, itsKeys) -> {
           IntComparator order = PageOrder.of(page, types, itsKeys);
           IntArrayList found = new IntArrayList();
-for (int row = 0; row < page.getPositionCount(); row++) {
-if (row == 0 ? startsAtFirstRow.test(run) : order.compare(row - 1, row) != 0) { found.add(row); }
-}
-starts.put(run, found.toIntArray());
-});
+          for (int row = 0; row < page.getPositionCount(); row++) {
+            if (row == 0 ? startsAtFirstRow.test(run) : order.compare(row - 1, row) != 0) {
+              found.add(row);
+            }
+          }
+          starts.put(run, found.toIntArray());
+        });
     return new Contents(page, Pages.vectors(page, types), starts);
   }
 }

@@ -1,8 +1,7 @@
 package dev.lanternfish.operators.window;
-import io.trino.spi.PageBuilder;
-import com.google.common.collect.Lists;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.OperatorContext;
@@ -17,8 +16,7 @@ import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.Window;
 import io.trino.spi.Page;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.trino.spi.PageBuilder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -138,15 +136,17 @@ public final class Windowing implements Stage {
   private Page computePage(long end) {
     Chunk chunk = rows.chunkOf(next);
     int from = (int) (next - chunk.firstRow);
-    PageBuilder results = new PageBuilder((int) (chunk.endRow - next), Lists.transform(resultTypes, SqlType::blockType));
+    PageBuilder results =
+        new PageBuilder(
+            (int) (chunk.endRow - next), Lists.transform(resultTypes, SqlType::blockType));
     for (current.resetWork();
         next < chunk.endRow && !current.hasWorkedEnough() && isReady(end) && prepare();
         next++) {
       results.declarePosition();
-for (int i = 0; i < functions.size(); i++) {
-Values.write(resultTypes.get(i), results.getBlockBuilder(i), functions.get(i).value());
-}
-pagesSinceOutput = 0;
+      for (int i = 0; i < functions.size(); i++) {
+        Values.write(resultTypes.get(i), results.getBlockBuilder(i), functions.get(i).value());
+      }
+      pagesSinceOutput = 0;
     }
     Spilling.require(
         functionMemory,

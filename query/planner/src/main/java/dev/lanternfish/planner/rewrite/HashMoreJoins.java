@@ -49,7 +49,11 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
         rel,
         node ->
             node instanceof Rel.Join join && triesManyPairs(join)
-                ? once(join).or(() -> byElement(join)).or(() -> byArm(join)).map(PushDownFilters::apply).orElse(node)
+                ? once(join)
+                    .or(() -> byElement(join))
+                    .or(() -> byArm(join))
+                    .map(PushDownFilters::apply)
+                    .orElse(node)
                 : node);
   }
 
@@ -73,20 +77,29 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
         .isPresent();
   }
 
-  /** A mark that asks the same of the right side for every left row, as {@code 5 IN (...)} does, is found once. */
-private static Optional<Rel> once(Rel.Join join) {
-if (!(join.mark() instanceof Variable mark) || !picksRows(join, join.condition())) { return Optional.empty(); }
-Set<Variable> left = Rels.variables(join.left());
-List<Term> ofLeft = new ArrayList<>();
-List<Term> ofRight = new ArrayList<>();
-Logic.conjuncts(join.condition()).forEach(part -> (Terms.uses(part, left) ? ofLeft : ofRight).add(part));
-Variable found = mark.fresh();
-ofLeft.add(found);
-Rel answer = new Rel.Join(JoinKind.MARK, Rel.ONE_ROW, join.right(), Logic.and(ofRight), found);
-return Optional.of(new Rel.Compute(new Rel.Join(JoinKind.LEFT, join.left(), answer, Logic.TRUE), List.of(new Assignment(mark, Logic.and(ofLeft)))));
-}
+  /**
+   * A mark that asks the same of the right side for every left row, as {@code 5 IN (...)} does, is
+   * found once.
+   */
+  private static Optional<Rel> once(Rel.Join join) {
+    if (!(join.mark() instanceof Variable mark) || !picksRows(join, join.condition())) {
+      return Optional.empty();
+    }
+    Set<Variable> left = Rels.variables(join.left());
+    List<Term> ofLeft = new ArrayList<>();
+    List<Term> ofRight = new ArrayList<>();
+    Logic.conjuncts(join.condition())
+        .forEach(part -> (Terms.uses(part, left) ? ofLeft : ofRight).add(part));
+    Variable found = mark.fresh();
+    ofLeft.add(found);
+    Rel answer = new Rel.Join(JoinKind.MARK, Rel.ONE_ROW, join.right(), Logic.and(ofRight), found);
+    return Optional.of(
+        new Rel.Compute(
+            new Rel.Join(JoinKind.LEFT, join.left(), answer, Logic.TRUE),
+            List.of(new Assignment(mark, Logic.and(ofLeft)))));
+  }
 
-/** The conjunct {@code value = ANY (array)}, where the two belong to different sides. */
+  /** The conjunct {@code value = ANY (array)}, where the two belong to different sides. */
   private record Search(Term conjunct, Term value, Term array) {
     static Optional<Search> in(Rel.Join join, Term condition) {
       for (Term conjunct : Logic.conjuncts(condition)) {

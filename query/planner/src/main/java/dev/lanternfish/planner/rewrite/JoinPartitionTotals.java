@@ -4,7 +4,6 @@ import dev.lanternfish.expr.FunctionKind;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -38,10 +37,11 @@ public record JoinPartitionTotals(Estimator estimator, long smallRows) {
     return SharedQueries.relations(rel).stream().anyMatch(Rels::hasCalls)
         ? rel
         : inOne(SharedQueries.rewrite(rel, this::inOne));
-}
+  }
 
-private Rel inOne(Rel rel) {
-return Rels.rewrite( rel, node -> node instanceof Rel.Window window && pays(window) ? join(window) : node);
+  private Rel inOne(Rel rel) {
+    return Rels.rewrite(
+        rel, node -> node instanceof Rel.Window window && pays(window) ? join(window) : node);
   }
 
   private boolean pays(Rel.Window window) {

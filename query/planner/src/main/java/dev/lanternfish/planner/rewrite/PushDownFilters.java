@@ -35,27 +35,32 @@ public final class PushDownFilters {
   }
 
   private static Rel push(Rel rel, List<Term> conjuncts) {
-Rel pushed = pushInto(rel, conjuncts);
-return isEmpty(pushed) ? noRows(rel) : pushed;
-}
+    Rel pushed = pushInto(rel, conjuncts);
+    return isEmpty(pushed) ? noRows(rel) : pushed;
+  }
 
-private static Rel noRows(Rel rel) {
-return new Rel.Rows(List.copyOf(Rels.variables(rel)), List.of());
-}
+  private static Rel noRows(Rel rel) {
+    return new Rel.Rows(List.copyOf(Rels.variables(rel)), List.of());
+  }
 
-/** Whether an input with no rows leaves the node none, so that its other input need not run. */
-private static boolean isEmpty(Rel rel) {
-return switch (rel) {
-case Rel.Rows rows -> rows.rows().isEmpty();
-case Rel.Filter _, Rel.Compute _ -> isEmpty(((Rel.Unary) rel).input());
-case Rel.Join join -> join.kind() != JoinKind.FULL && join.kind() != JoinKind.RIGHT && join.left() instanceof Rel.Rows left && isEmpty(left);
-default -> false;
-};
-}
+  /** Whether an input with no rows leaves the node none, so that its other input need not run. */
+  private static boolean isEmpty(Rel rel) {
+    return switch (rel) {
+      case Rel.Rows rows -> rows.rows().isEmpty();
+      case Rel.Filter _, Rel.Compute _ -> isEmpty(((Rel.Unary) rel).input());
+      case Rel.Join join ->
+          join.kind() != JoinKind.FULL
+              && join.kind() != JoinKind.RIGHT
+              && join.left() instanceof Rel.Rows left
+              && isEmpty(left);
+      default -> false;
+    };
+  }
 
-private static Rel pushInto(Rel rel, List<Term> conjuncts) {
+  private static Rel pushInto(Rel rel, List<Term> conjuncts) {
     if (conjuncts.stream()
-        .anyMatch(conjunct -> conjunct instanceof Term.Literal && !conjunct.equals(Logic.TRUE))) { return noRows(rel);
+        .anyMatch(conjunct -> conjunct instanceof Term.Literal && !conjunct.equals(Logic.TRUE))) {
+      return noRows(rel);
     }
     return switch (rel) {
       case Rel.Filter filter -> {

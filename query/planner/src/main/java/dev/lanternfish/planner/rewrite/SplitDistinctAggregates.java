@@ -1,25 +1,26 @@
 package dev.lanternfish.planner.rewrite;
-import static java.util.Objects.requireNonNull;
-import dev.lanternfish.plan.logical.Term;
-import java.util.HashMap;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import java.util.stream.IntStream;
-import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.expr.Functions;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.lanternfish.planner.algebra.EmptyGroups;
-import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.core.type.SqlType;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.EmptyGroups;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimator;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Computes {@code count(DISTINCT x)} and its like over a GROUP BY x, which the workers can share.
@@ -36,7 +37,8 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
   private static final double FEW_GROUPS = 1000;
 
   public Rel apply(Rel rel) {
-    return Rels.rewrite(rel, node -> node instanceof Rel.Aggregate aggregate ? of(aggregate) : node);
+    return Rels.rewrite(
+        rel, node -> node instanceof Rel.Aggregate aggregate ? of(aggregate) : node);
   }
 
   private Rel of(Rel.Aggregate aggregate) {
@@ -44,7 +46,12 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
     if (calls.stream().noneMatch(Rel.AggregateValue::distinct)) {
       return aggregate;
     }
-    if (calls.stream().allMatch(call -> isOfValues(call) && call.filter() == null && call.arguments().equals(calls.getFirst().arguments()))) {
+    if (calls.stream()
+        .allMatch(
+            call ->
+                isOfValues(call)
+                    && call.filter() == null
+                    && call.arguments().equals(calls.getFirst().arguments()))) {
       return split(aggregate);
     }
     boolean pays =
@@ -58,11 +65,15 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
 
   /** Whether it needs only the distinct values that are not NULL. */
   private static boolean isOfValues(Rel.AggregateValue call) {
-    return call.distinct() && call.orderBy().isEmpty() && Set.of("count", "sum", "avg").contains(call.function());
+    return call.distinct()
+        && call.orderBy().isEmpty()
+        && Set.of("count", "sum", "avg").contains(call.function());
   }
 
   private static boolean splits(Rel.AggregateValue call) {
-    return !call.distinct() && call.orderBy().isEmpty() && Functions.aggregateStateType(call.function(), Terms.types(call.arguments())) != null;
+    return !call.distinct()
+        && call.orderBy().isEmpty()
+        && Functions.aggregateStateType(call.function(), Terms.types(call.arguments())) != null;
   }
 
   private static Rel splitBySets(Rel.Aggregate whole) {
@@ -85,10 +96,24 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
           innerKeys.add(new Assignment(key.variable().fresh(), key.variable()));
           grouped.put(value, innerKeys.getLast().variable());
         }
-        outer.add(new Rel.AggregateValue(call.variable(), call.function(), List.of(requireNonNull(grouped.get(value))), false, null, List.of()));
+        outer.add(
+            new Rel.AggregateValue(
+                call.variable(),
+                call.function(),
+                List.of(requireNonNull(grouped.get(value))),
+                false,
+                null,
+                List.of()));
       } else {
         inner.add(LowerAggregates.onlyWhere(plain, call, call.variable().fresh()));
-        outer.add(new Rel.AggregateValue(call.variable(), "any_value", List.of(inner.getLast().variable()), false, isPlain.variable(), List.of()));
+        outer.add(
+            new Rel.AggregateValue(
+                call.variable(),
+                "any_value",
+                List.of(inner.getLast().variable()),
+                false,
+                isPlain.variable(),
+                List.of()));
       }
     }
     List<List<Integer>> sets = new ArrayList<>(inner.isEmpty() ? List.of() : List.of(List.of()));
@@ -100,11 +125,15 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
       innerKeys.add(new Assignment(key.variable().fresh(), groups.getLast().variable()));
       outerKeys.add(new Assignment(key.variable(), innerKeys.getLast().variable()));
     }
-    Rel rows = new Rel.Expand(Rels.compute(whole.input(), groups), List.copyOf(values.values()), sets, set);
-    return Rels.compute(new Rel.Aggregate(new Rel.Aggregate(rows, innerKeys, inner), outerKeys, outer), empty.counts());
+    Rel rows =
+        new Rel.Expand(
+            Rels.compute(whole.input(), groups), List.copyOf(values.values()), sets, set);
+    return Rels.compute(
+        new Rel.Aggregate(new Rel.Aggregate(rows, innerKeys, inner), outerKeys, outer),
+        empty.counts());
   }
 
-private static Rel split(Rel.Aggregate aggregate) {
+  private static Rel split(Rel.Aggregate aggregate) {
     Assignment value =
         Assignment.of("distinct_value", aggregate.calls().getFirst().arguments().getFirst());
     List<Assignment> innerKeys = new ArrayList<>();

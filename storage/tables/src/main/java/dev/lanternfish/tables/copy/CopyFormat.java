@@ -174,8 +174,10 @@ public final class CopyFormat {
       lines = lines.without(line -> line.isBlank() || isSkipped(line));
       lines = csv ? lines.withoutFooter(options) : lines;
     }
+    Lookahead sampled = new Lookahead(lines);
     return new LinePages(
-        lines,
+        sampled,
+        sampled.sample(),
         targets,
         IntStream.range(0, columns.size()).boxed().toList(),
         settled,

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile implements TextFile {
   private static final int ROWS_TO_JUDGE_HEADER = 100;
 
+  private final CsvLines records;
   private final Lines lines;
+
+  /** Empty if there is no header. */
+  private final List<String> written;
+
   private final TextOptions settled;
   private final List<String> names = new ArrayList<>();
   private final long headerLine;
@@ -34,7 +39,7 @@ final class CsvFile implements TextFile {
     String quote = String.valueOf(options.quote());
     long skip = options.count("skip", 0);
     boolean hasHeader = options.flag("header", true);
-    CsvLines records =
+    records =
         CsvLines.open(
             input,
             options,
@@ -50,20 +55,46 @@ final class CsvFile implements TextFile {
     Lookahead ahead =
         new Lookahead(records.without(line -> line.number() <= skip || line.isEmpty()));
     List<Line> sample = ahead.sample();
-    Lines rows = ahead;
+
     if (hasHeader && !sample.isEmpty()) {
       Line header = header(sample, options);
-      List<String> written = header.withoutEmptyFieldsAfter(0).names();
+      written = header.withoutEmptyFieldsAfter(0).names();
       headerLine = header.number();
       ahead.skipThrough(headerLine);
       boolean wide = written.size() == 1 && sample.stream().anyMatch(line -> !line.isTitle());
       name(wide ? header.names() : written);
-      rows = ahead.without(line -> line.repeats(written));
     } else {
+      written = List.of();
       headerLine = sample.isEmpty() ? 0 : sample.getFirst().number();
       name(Collections.nCopies(sample.isEmpty() ? 0 : sample.getFirst().fields().size(), ""));
     }
-    lines = names.size() > 1 ? rows.withoutFooter(options) : rows;
+    lines = data(ahead);
+  }
+
+  private CsvFile(CsvFile top, InputStream later) {
+    settled = top.settled;
+    written = top.written;
+    headerLine = top.headerLine;
+    names.addAll(top.names);
+    records = top.records.continued(settled.decode(later));
+    lines = data(records.without(Line::isEmpty));
+  }
+
+  private Lines data(Lines filled) {
+    Lines rows = filled.without(line -> line.repeats(written));
+    return names.size() > 1 ? rows.withoutFooter(settled) : rows;
+  }
+
+  @Override
+  public TextFile continued(InputStream later) {
+    return new CsvFile(this, later);
+  }
+
+  @Override
+  public @Nullable RecordStarts recordStarts() {
+    return records.endsLinesWithFeed()
+        ? new RecordStarts.OfCsv(settled.character("delimiter", ','), settled.quote())
+        : null;
   }
 
   /** A line with only its first cell filled is passed over as a title, but only on evidence. */

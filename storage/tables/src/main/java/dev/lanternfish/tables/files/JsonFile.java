@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.files;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -19,13 +20,16 @@ import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
+import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** JSON objects, one after another or in an array. Each is a row, and each of its keys a column. */
@@ -44,6 +48,8 @@ final class JsonFile implements TextFile {
   private static final Pattern ESCAPES = Pattern.compile("\\\\(?:\\\\|u0000)");
 
   private final JsonParser parser;
+  private final CharArrayWriter copy = new CharArrayWriter();
+  private final JsonGenerator copier;
   private final TextOptions options;
   private long line;
 
@@ -51,6 +57,7 @@ final class JsonFile implements TextFile {
     this.options = options;
     try {
       parser = MAPPER.createParser(options.decode(input));
+      copier = MAPPER.createGenerator(copy).setRootValueSeparator(null);
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -78,48 +85,93 @@ final class JsonFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns, int ofFirstFile) {
-    return () -> {
-      Map<String, JsonNode> object = next();
-      if (object == null) {
-        return null;
-      }
-      List<@Nullable String> fields = new ArrayList<>(columns.size());
-      for (Column column : columns) {
-        JsonNode value = object.remove(column.name());
-        if (value == null || value.isNull()) {
-          fields.add(null);
-        } else {
-          fields.add(field(value, column));
-        }
-      }
-      if (!object.isEmpty()) {
-        throw Line.malformed(
-            line,
-            "key \""
-                + object.keySet().iterator().next()
-                + "\" is in none of the sampled rows; raise sample_rows");
-      }
-      return new Line(line, fields);
-    };
+  public RecordStarts recordStarts() {
+    return new RecordStarts.OfJson();
   }
 
-  private String field(JsonNode value, Column column) {
+  @Override
+  public TextFile continued(InputStream records) {
+    return new JsonFile(records, options);
+  }
+
+  @Override
+  public Lines lines(List<Column> columns, int ofFirstFile) {
+    Map<String, Integer> positions = new HashMap<>();
+    columns.forEach(column -> positions.put(column.name(), positions.size()));
+    Map<String, Integer> asWritten = new HashMap<>();
+    return () ->
+        nextRow(
+            () -> {
+              @Nullable String[] fields = new String[columns.size()];
+              boolean[] seen = new boolean[fields.length];
+              for (String key; (key = parser.nextFieldName()) != null; ) {
+                Integer position = asWritten.get(key);
+                if (position == null) {
+                  String name = Line.name(storable(key));
+                  position = positions.get(name);
+                  if (position == null) {
+                    throw Line.malformed(
+                        line,
+                        "key \"" + name + "\" is in none of the sampled rows; raise sample_rows");
+                  }
+                  if (asWritten.size() < MAX_COLUMNS) {
+                    asWritten.put(key, position);
+                  }
+                }
+                if (seen[position]) {
+                  throw sameKeys();
+                }
+                seen[position] = true;
+                fields[position] =
+                    parser.nextToken() == JsonToken.VALUE_NULL
+                        ? null
+                        : field(columns.get(position));
+              }
+              return new Line(line, Arrays.asList(fields));
+            });
+  }
+
+  private SqlException sameKeys() {
+    return Line.malformed(line, "two keys differ only in case");
+  }
+
+  /** The value that the parser is at. */
+  private String field(Column column) throws IOException {
     Kind kind = column.type().kind();
     if (kind == Kind.JSONB) {
+      String json = json();
       return storable(
-          ESCAPES
-              .matcher(value.toString())
-              .replaceAll(escape -> escape.group().length() > 2 ? "\uFFFD" : "$0"));
+          json.contains("\\u0000")
+              ? ESCAPES
+                  .matcher(json)
+                  .replaceAll(escape -> escape.group().length() > 2 ? "\uFFFD" : "$0")
+              : json);
     }
+    boolean textual = parser.hasToken(JsonToken.VALUE_STRING);
     boolean quoted = Category.of(column.type()) != Category.NUMBER && kind != Kind.BOOLEAN;
-    if (kind != Kind.TEXT && value.isTextual() != quoted) {
+    if (kind != Kind.TEXT && textual != quoted) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
               .formatted(line, column.name(), column.type()));
     }
-    return storable(value.isTextual() ? value.textValue() : value.toString());
+    return storable(parser.currentToken().isScalarValue() ? parser.getText() : json());
+  }
+
+  private String json() throws IOException {
+    copy.reset();
+    int depth = 0;
+    do {
+      JsonToken token = parser.currentToken();
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (token.isNumeric()) {
+        copier.writeNumber(parser.getText());
+      } else {
+        copier.copyCurrentEvent(parser);
+      }
+    } while (depth > 0 && parser.nextToken() != null);
+    copier.flush();
+    return copy.toString();
   }
 
   /** JSON can escape a zero or half of a character, which text cannot hold. */
@@ -133,6 +185,21 @@ final class JsonFile implements TextFile {
   }
 
   private @Nullable Map<String, JsonNode> next() {
+    return nextRow(
+        () -> {
+          Map<String, JsonNode> object = new LinkedHashMap<>();
+          for (Map.Entry<String, JsonNode> member :
+              MAPPER.<JsonNode>readTree(parser).properties()) {
+            if (object.put(Line.name(storable(member.getKey())), member.getValue()) != null) {
+              throw sameKeys();
+            }
+          }
+          return object;
+        });
+  }
+
+  /** Moves to the next row's opening brace, and has the reader read the row. */
+  private <T> @Nullable T nextRow(IOSupplier<T> reader) {
     try {
       JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY
@@ -146,13 +213,7 @@ final class JsonFile implements TextFile {
       if (token != JsonToken.START_OBJECT) {
         throw Line.malformed(line, "a row must be a JSON object");
       }
-      Map<String, JsonNode> object = new LinkedHashMap<>();
-      for (Map.Entry<String, JsonNode> member : MAPPER.<JsonNode>readTree(parser).properties()) {
-        if (object.put(Line.name(storable(member.getKey())), member.getValue()) != null) {
-          throw Line.malformed(line, "two keys differ only in case");
-        }
-      }
-      return object;
+      return reader.get();
     } catch (JsonProcessingException e) {
       // Jackson's own message may quote the input.
       String problem =

@@ -1,11 +1,14 @@
 package dev.lanternfish.tables.files;
 
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One open file of read_csv or read_json. */
 sealed interface TextFile permits CsvFile, JsonFile {
@@ -19,4 +22,16 @@ sealed interface TextFile permits CsvFile, JsonFile {
 
   /** The options, with what the file itself has settled. */
   TextOptions options();
+
+  /** Null if only a reader from the top can tell. */
+  @Nullable RecordStarts recordStarts();
+
+  /** Some later records of this file. */
+  TextFile continued(InputStream records);
+
+  static TextFile of(ScanSource.Format format, InputStream input, TextOptions options) {
+    return format == ScanSource.Format.CSV
+        ? new CsvFile(input, options)
+        : new JsonFile(input, options);
+  }
 }

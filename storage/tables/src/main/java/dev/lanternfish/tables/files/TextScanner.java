@@ -1,6 +1,6 @@
 package dev.lanternfish.tables.files;
 
-import static java.util.Objects.requireNonNull;
+import static dev.lanternfish.tables.files.TextReading.naming;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -9,19 +9,13 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Scanner;
 import dev.lanternfish.tables.Split;
-import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.io.Locations;
-import dev.lanternfish.tables.text.FieldParser;
-import dev.lanternfish.tables.text.LinePages;
-import dev.lanternfish.tables.text.RejectedRows;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import dev.lanternfish.tables.text.Unpacking;
-import io.trino.spi.connector.SourcePage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
@@ -31,19 +25,26 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
-import org.apache.commons.io.IOUtils;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
-/**
- * Scans of read_csv and read_json. A file is one split, since only a reader that started at the top
- * can tell a line break from a quoted one.
- */
+/** Scans of read_csv and read_json. A large file of plain text is read in ranges. */
 public final class TextScanner implements Scanner {
   private static final String ZONE = "time zone";
-  private static final String FIRST_WIDTH = "columns of the first file";
+  private static final long LEAST_RANGE_BYTES = 32 << 20;
+  private static final long MOST_RANGE_BYTES = 256 << 20;
+  private static final int WANTED_RANGES = 64;
+
+  /** Others are likely to be packed, and all but their first range would be empty. */
+  private static final Pattern PLAIN_NAME =
+      Pattern.compile("(?i)\\.(csv|tsv|txt|json|jsonl|ndjson)$");
+
+  /**
+   * Under these, what a line means depends on lines far from it, or a byte may be half a character.
+   */
+  private static final List<String> WHOLE_FILE_OPTIONS =
+      List.of("skip", "footer", "escape", "encoding");
+
   private static final long SAMPLE_ROWS = 10_000;
 
   /** Beyond the sample, this many files are looked at for columns that were added later. */
@@ -98,9 +99,9 @@ public final class TextScanner implements Scanner {
               naming(
                   files.get(i),
                   part.name(),
-                  () -> parse(format, part.text(), options).sample(guesses, wanted));
+                  () -> TextFile.of(format, part.text(), options).sample(guesses, wanted));
           if (!guesses.isEmpty()) {
-            values.putIfAbsent(FIRST_WIDTH, String.valueOf(guesses.size()));
+            values.putIfAbsent(TextReading.FIRST_WIDTH, String.valueOf(guesses.size()));
           }
         }
       } catch (IOException e) {
@@ -122,10 +123,23 @@ public final class TextScanner implements Scanner {
 
   @Override
   public List<Split> splits(Scan scan) {
-    return ((ScanSource.Files) scan.source())
-        .files().stream()
-            .map(file -> Split.whole(file, 1 + file.bytes() / GUESSED_ROW_BYTES))
-            .toList();
+    ScanSource.Files source = (ScanSource.Files) scan.source();
+    boolean divisible = WHOLE_FILE_OPTIONS.stream().noneMatch(source.options()::containsKey);
+    List<Split> splits = new ArrayList<>();
+    for (ScanSource.File file : source.files()) {
+      long most =
+          divisible && PLAIN_NAME.matcher(file.uri()).find()
+              ? Math.clamp(file.bytes() / WANTED_RANGES, LEAST_RANGE_BYTES, MOST_RANGE_BYTES)
+              : Long.MAX_VALUE;
+      long ranges = Math.max(1, Math.ceilDiv(file.bytes(), most));
+      long step = Math.ceilDiv(file.bytes(), ranges);
+      for (long range = 0; range < ranges; range++) {
+        long length = Math.min(step, file.bytes() - range * step);
+        splits.add(
+            new Split(file, range * step, length, 1 + length / GUESSED_ROW_BYTES, List.of()));
+      }
+    }
+    return splits;
   }
 
   @Override
@@ -137,86 +151,13 @@ public final class TextScanner implements Scanner {
   public PageSource open(Scan scan, Split split) {
     ScanSource.Files source = (ScanSource.Files) scan.source();
     TextOptions options = new TextOptions(source.options(), ZoneId.of(source.options().get(ZONE)));
-    InputStream input = stream(split.file());
-    return new PageSource() {
-      private @Nullable Iterator<Unpacking.Part> parts;
-      private @Nullable LinePages pages;
-      private String partName = "";
-
-      @Override
-      public @Nullable SourcePage next() {
-        for (; ; pages = null) {
-          if (pages == null && !naming(split.file(), "", () -> parts().hasNext())) {
-            return null;
-          }
-          Unpacking.Part part = pages == null ? parts().next() : null;
-          partName = part == null ? partName : part.name();
-          Optional<SourcePage> page =
-              naming(
-                  split.file(),
-                  partName,
-                  () -> {
-                    pages = part == null ? requireNonNull(pages) : pages(part, scan, options);
-                    return Optional.ofNullable(pages.next());
-                  });
-          if (page.isPresent()) {
-            return page.get();
-          }
-        }
-      }
-
-      private Iterator<Unpacking.Part> parts() {
-        if (parts == null) {
-          parts = Unpacking.parts(input, options);
-        }
-        return parts;
-      }
-
-      @Override
-      public void close() {
-        IOUtils.closeQuietly(input);
-      }
-    };
-  }
-
-  private static LinePages pages(Unpacking.Part part, Scan scan, TextOptions options) {
-    ScanSource.Files source = (ScanSource.Files) scan.source();
-    TextFile file = parse(source.format(), part.text(), options);
-    return new LinePages(
-        file.lines(
-            FileNaming.written(source), (int) options.count(FIRST_WIDTH, source.columns().size())),
-        TableColumn.of(source.columns()),
-        scan.columns(),
-        file.options(),
-        FieldParser.Types.GUESSED,
-        RejectedRows.of(options));
-  }
-
-  private static TextFile parse(ScanSource.Format format, InputStream input, TextOptions options) {
-    return format == ScanSource.Format.CSV
-        ? new CsvFile(input, options)
-        : new JsonFile(input, options);
+    TextReading reading = new TextReading(scan, options);
+    return split.length() == split.file().bytes()
+        ? reading.whole(split.file(), stream(split.file()))
+        : new TextRange(locations.resolve(split.file().uri()), split, reading);
   }
 
   private InputStream stream(ScanSource.File file) {
     return locations.resolve(file.uri()).stream(file.bytes());
-  }
-
-  private static <T> T naming(ScanSource.File file, String part, Supplier<T> read) {
-    try {
-      return read.get();
-    } catch (StoreException e) {
-      throw e;
-    } catch (SqlException e) {
-      String advice =
-          e.state() == SqlState.INVALID_TEXT_REPRESENTATION
-                  || e.state() == SqlState.INVALID_DATETIME_FORMAT
-              ? "; to read a column as it is written, name it in text_columns"
-              : "";
-      throw new SqlException(
-          e.state(),
-          "\"" + file.uri() + (part.isEmpty() ? "" : "/" + part) + "\", " + e.getMessage() + advice,
-          e);
-    }
   }
 }

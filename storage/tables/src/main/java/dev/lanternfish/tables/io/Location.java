@@ -100,7 +100,11 @@ public record Location(ObjectStore store, String key) {
 
   /** Reads the first {@code size} bytes, in order. */
   public InputStream stream(long size) {
-    return new BufferedInputStream(new RangeStream(store.open(key), size), STREAM_BUFFER_BYTES);
+    return stream(0, size);
+  }
+
+  public InputStream stream(long from, long to) {
+    return new BufferedInputStream(new RangeStream(store.open(key), from, to), STREAM_BUFFER_BYTES);
   }
 
   /**
@@ -174,7 +178,8 @@ public record Location(ObjectStore store, String key) {
     private final long size;
     private long position;
 
-    RangeStream(ObjectStore.Reader reader, long size) {
+    RangeStream(ObjectStore.Reader reader, long from, long size) {
+      position = from;
       this.reader = reader;
       this.size = size;
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** CSV records, by FastCSV. */
 public final class CsvLines implements Lines {
-  static final int MAX_LINE_CHARACTERS = 16 << 20;
+  public static final int MAX_LINE_CHARACTERS = 16 << 20;
   private static final int MAX_FIELDS = 1_600;
   private static final CharMatcher SPACE = CharMatcher.is(' ');
 
@@ -40,11 +40,13 @@ public final class CsvLines implements Lines {
   public record Expected(boolean header, IntPredicate widths, IntPredicate trimmable) {}
 
   private final char delimiter;
+  private final CsvHead head;
   private final Handler handler;
   private final Iterator<Line> records;
 
   CsvLines(PushbackReader text, CsvHead head, char delimiter, Meaning meaning) {
     this.delimiter = delimiter;
+    this.head = head;
     char quote = head.quote();
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
@@ -86,6 +88,15 @@ public final class CsvLines implements Lines {
     boolean padded = !options.has("spaces") && head.isPadded(delimiter, expected.header());
     return new CsvLines(
         text, head, delimiter, padded ? trimming(meaning, expected.trimmable()) : meaning);
+  }
+
+  /** Some later records of this file, which must have no escape character. */
+  public CsvLines continued(Reader records) {
+    return new CsvLines(new PushbackReader(records), head, delimiter, handler.meaning);
+  }
+
+  public boolean endsLinesWithFeed() {
+    return handler.guarded.endsLinesWithFeed();
   }
 
   /** The options, with the delimiter that was found. */

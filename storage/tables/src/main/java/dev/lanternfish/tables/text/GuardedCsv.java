@@ -42,6 +42,10 @@ final class GuardedCsv extends Reader {
     last = lineEnd;
   }
 
+  boolean endsLinesWithFeed() {
+    return lineEnd == '\n';
+  }
+
   /** A field as the file has it. */
   String restore(String field, boolean quoted, long line, int index) {
     if (field.endsWith(END) && field.endsWith(lineEnd + END)) {

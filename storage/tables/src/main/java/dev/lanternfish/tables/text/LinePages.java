@@ -16,26 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class LinePages {
   private static final int PAGE_ROWS = 8192;
 
-  private final Lookahead lines;
+  private final Lines lines;
   private final List<TableColumn> columns;
   private final List<Integer> wanted;
   private final List<FieldParser> parsers = new ArrayList<>();
   private final PageBuilder page;
   private final RejectedRows rejected;
 
-  /** Only the wanted columns are parsed, and the pages hold them in that order. */
+  /**
+   * Only the wanted columns are parsed, and the pages hold them in that order. The sample settles
+   * how dates and numbers are written.
+   */
   public LinePages(
       Lines lines,
+      List<Line> sample,
       List<TableColumn> columns,
       List<Integer> wanted,
       TextOptions options,
       FieldParser.Types types,
       RejectedRows rejected) {
     this.rejected = rejected;
-    this.lines = new Lookahead(lines);
+    this.lines = lines;
     this.columns = columns;
     this.wanted = wanted;
-    List<Line> sample = this.lines.sample();
+
     for (int position : wanted) {
       List<String> fields =
           sample.stream()

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -38,6 +39,9 @@ public final class Unpacking {
   private static final int MAX_DEPTH = 3;
 
   private static final String ZIP = "PK\3\4";
+  private static final String GZIP = "\u001F\u008B";
+  private static final String ZSTD = "(\u00B5/\u00FD";
+  private static final String XZ = "\u00FD7zXZ\0";
   private static final Pattern WORKBOOK =
       start(ZIP + ".{26}(\\[Content_Types]|_rels/|docProps/|xl/)");
   private static final Pattern BZIP2 = start("BZh\\d1AY&SY");
@@ -60,6 +64,25 @@ public final class Unpacking {
 
   public static Iterator<Part> parts(InputStream input, TextOptions options) {
     return unpack(new Part("", input), options, 0);
+  }
+
+  /**
+   * Whether the file is read as it is and has no mark of UTF-16. The input must support a reset.
+   */
+  public static boolean isPlainUtf8(InputStream input) throws IOException {
+    String head = head(input);
+    return !head.startsWith(ZIP)
+        && !head.startsWith("\u00FF\u00FE")
+        && !head.startsWith("\u00FE\u00FF")
+        && Stream.of(GZIP, ZSTD, XZ).noneMatch(head::startsWith)
+        && !BZIP2.matcher(head).lookingAt();
+  }
+
+  private static String head(InputStream input) throws IOException {
+    input.mark(HEAD_BYTES);
+    String head = new String(input.readNBytes(HEAD_BYTES), ISO_8859_1);
+    input.reset();
+    return head;
   }
 
   /** The text of a file that must hold just one. */
@@ -91,9 +114,7 @@ public final class Unpacking {
     try {
       InputStream input =
           new BufferedInputStream(CloseShieldInputStream.wrap(packed.text()), BUFFER_BYTES);
-      input.mark(HEAD_BYTES);
-      String head = new String(input.readNBytes(HEAD_BYTES), ISO_8859_1);
-      input.reset();
+      String head = head(input);
       OTHER_FORMATS.forEach(
           (format, start) -> {
             if (start.matcher(head).lookingAt()) {
@@ -121,13 +142,13 @@ public final class Unpacking {
   }
 
   private static @Nullable InputStream expand(InputStream input, String head) throws IOException {
-    if (head.startsWith("\u001F\u008B")) {
+    if (head.startsWith(GZIP)) {
       return new GzipCompressorInputStream(input, true);
     }
-    if (head.startsWith("(\u00B5/\u00FD")) {
+    if (head.startsWith(ZSTD)) {
       return new ZstdInputStream(input);
     }
-    if (head.startsWith("\u00FD7zXZ\0")) {
+    if (head.startsWith(XZ)) {
       return new XZInputStream(input, XZ_KIB);
     }
     return BZIP2.matcher(head).lookingAt() ? new BZip2CompressorInputStream(input, true) : null;

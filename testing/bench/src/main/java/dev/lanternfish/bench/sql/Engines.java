@@ -38,14 +38,16 @@ final class Engines implements AutoCloseable {
   }
 
   /** The table has the files' columns, which the select list may change and add to. */
-  void load(String table, String options, String selectList, Consumer<Path> write) throws IOException, SQLException {
+  void load(String table, String options, String selectList, Consumer<Path> write)
+      throws IOException, SQLException {
     Path link = dir.resolve(table);
     if (!Files.exists(link)) {
       System.out.println("Loading " + table);
       Path source = dir.resolve("source");
       write.accept(source);
       lanternfish.run(
-          "CREATE TABLE %s %s AS SELECT %s FROM read_parquet(%s)".formatted(table, options, selectList, Sql.literal(source.resolve("*.parquet"))));
+          "CREATE TABLE %s %s AS SELECT %s FROM read_parquet(%s)"
+              .formatted(table, options, selectList, Sql.literal(source.resolve("*.parquet"))));
       Files.createSymbolicLink(link, tableWithColumnsOf(source));
       MoreFiles.deleteRecursively(source, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.tickets.TicketFiles;
-import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.ScratchCluster;
+import dev.lanternfish.cli.tickets.TicketFiles;
+import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.server.NodeMemory;
 import dev.lanternfish.store.DirectoryStore;
 import java.io.IOException;
@@ -119,7 +119,8 @@ public final class EverydayBench implements Callable<Integer> {
   /** A line of the file has a name, the other engine and a query. */
   private void time(Engines engines, Sql postgres, Path dir) throws IOException, SQLException {
     postgres.run(
-        "SET max_parallel_workers_per_gather = " + (Runtime.getRuntime().availableProcessors() - 1));
+        "SET max_parallel_workers_per_gather = "
+            + (Runtime.getRuntime().availableProcessors() - 1));
     for (String line : resource("everyday.txt").lines().toList()) {
       String[] parts = line.split(" +", 3);
       if (only.isEmpty() || only.contains(parts[0])) {

@@ -131,7 +131,8 @@ public final class SqlBench implements Callable<Integer> {
     List<Timing> timings = new ArrayList<>();
     for (Map.Entry<String, String> query : queries.entrySet()) {
       if (only.isEmpty() || only.contains(query.getKey())) {
-        Timing timing = Timing.of(engines.lanternfish, engines.duckdb, query.getValue(), untimed, timed);
+        Timing timing =
+            Timing.of(engines.lanternfish, engines.duckdb, query.getValue(), untimed, timed);
         timings.add(timing);
         System.out.printf(
             "%-10s %5.0f ms, DuckDB %5.0f ms %5.2fx%n",

@@ -20,7 +20,8 @@ record Timing(double lanternfishMillis, double otherMillis) {
   private static final double TOLERANCE = 1e-9;
 
   /** The engines take turns. The first {@code warmups} rounds are not timed. */
-  static Timing of(Sql lanternfish, Sql other, String query, int warmups, int runs) throws SQLException {
+  static Timing of(Sql lanternfish, Sql other, String query, int warmups, int runs)
+      throws SQLException {
     List<Double> ours = new ArrayList<>();
     List<Double> theirs = new ArrayList<>();
     for (int round = 0; round < warmups + runs; round++) {

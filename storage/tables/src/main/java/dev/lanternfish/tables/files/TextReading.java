@@ -1,0 +1,117 @@
+package dev.lanternfish.tables.files;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.PageSource;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.text.FieldParser;
+import dev.lanternfish.tables.text.LinePages;
+import dev.lanternfish.tables.text.Lines;
+import dev.lanternfish.tables.text.Lookahead;
+import dev.lanternfish.tables.text.RejectedRows;
+import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.tables.text.Unpacking;
+import io.trino.spi.connector.SourcePage;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the text of a scan's files into pages. */
+record TextReading(Scan scan, TextOptions options) {
+  static final String FIRST_WIDTH = "columns of the first file";
+
+  /** All of a file, which may be packed. It closes the input. */
+  PageSource whole(ScanSource.File file, InputStream input) {
+    return new PageSource() {
+      private @Nullable Iterator<Unpacking.Part> parts;
+      private @Nullable LinePages pages;
+      private String partName = "";
+
+      @Override
+      public @Nullable SourcePage next() {
+        for (; ; pages = null) {
+          if (pages == null && !naming(file, "", () -> parts().hasNext())) {
+            return null;
+          }
+          Unpacking.Part part = pages == null ? parts().next() : null;
+          partName = part == null ? partName : part.name();
+          Optional<SourcePage> page =
+              naming(
+                  file,
+                  partName,
+                  () -> {
+                    pages = part == null ? requireNonNull(pages) : pages(parse(part.text()), null);
+                    return Optional.ofNullable(pages.next());
+                  });
+          if (page.isPresent()) {
+            return page.get();
+          }
+        }
+      }
+
+      private Iterator<Unpacking.Part> parts() {
+        if (parts == null) {
+          parts = Unpacking.parts(input, options);
+        }
+        return parts;
+      }
+
+      @Override
+      public void close() {
+        IOUtils.closeQuietly(input);
+      }
+    };
+  }
+
+  /** If {@code top} is not null, its first values settle how dates and numbers are written. */
+  LinePages pages(TextFile file, @Nullable TextFile top) {
+    Lookahead sampled = new Lookahead(lines(top == null ? file : top));
+    return new LinePages(
+        top == null ? sampled : lines(file),
+        sampled.sample(),
+        TableColumn.of(source().columns()),
+        scan.columns(),
+        file.options(),
+        FieldParser.Types.GUESSED,
+        RejectedRows.of(options));
+  }
+
+  private Lines lines(TextFile file) {
+    return file.lines(
+        FileNaming.written(source()), (int) options.count(FIRST_WIDTH, source().columns().size()));
+  }
+
+  TextFile parse(InputStream input) {
+    return TextFile.of(source().format(), input, options);
+  }
+
+  private ScanSource.Files source() {
+    return (ScanSource.Files) scan.source();
+  }
+
+  static <T> T naming(ScanSource.File file, String part, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (StoreException e) {
+      throw e;
+    } catch (SqlException e) {
+      String advice =
+          e.state() == SqlState.INVALID_TEXT_REPRESENTATION
+                  || e.state() == SqlState.INVALID_DATETIME_FORMAT
+              ? "; to read a column as it is written, name it in text_columns"
+              : "";
+      throw new SqlException(
+          e.state(),
+          "\"" + file.uri() + (part.isEmpty() ? "" : "/" + part) + "\", " + e.getMessage() + advice,
+          e);
+    }
+  }
+}
