@@ -31,6 +31,9 @@ final class SegmentReader {
   private final ObjectStore store;
   private final ObjectStore.Listed file;
 
+  /** The directory, or all of a file so small that a second request would cost more. */
+  private final byte[] head;
+
   /** Each is empty if the file has no such offsets, or they are damaged. */
   private final int[] answerOffsets;
 
@@ -39,18 +42,18 @@ final class SegmentReader {
   SegmentReader(ObjectStore store, ObjectStore.Listed file) {
     this.store = store;
     this.file = file;
-    byte[] head = read(new Range(0, (int) Math.min(Segment.HEAD_BYTES, file.size())));
+    head = fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : Segment.HEAD_BYTES));
     int version = head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
     boolean hasDirectory =
         version == Segment.VERSION_2
             && Records.is(
-                Records.Kind.DIRECTORY, Arrays.copyOfRange(head, Integer.BYTES, head.length));
+                Records.Kind.DIRECTORY, Arrays.copyOfRange(head, Integer.BYTES, Segment.HEAD_BYTES));
     int body = Integer.BYTES + Records.HEADER_BYTES;
     if (hasDirectory) {
-      answerOffsets = offsets(head, body);
-      fingerprintOffsets = offsets(head, body + Segment.OFFSETS * Integer.BYTES);
+      answerOffsets = offsets(body);
+      fingerprintOffsets = offsets(body + Segment.OFFSETS * Integer.BYTES);
     } else {
-      answerOffsets = version == Segment.VERSION_1 ? offsets(head, Integer.BYTES) : new int[0];
+      answerOffsets = version == Segment.VERSION_1 ? offsets(Integer.BYTES) : new int[0];
       fingerprintOffsets = new int[0];
     }
   }
@@ -82,10 +85,10 @@ final class SegmentReader {
     }
   }
 
-  /** Hands over the answers of the shards, and any that lie between them. One may come twice. */
+  /** Hands over the answers of the shards, and any that are read with them. One may come twice. */
   void entries(BitSet shards, Consumer<List<Entry>> reader) {
     boolean sound = answerOffsets.length > 0;
-    for (Range range : ranges(answerOffsets, shards)) {
+    for (Range range : ranges(answerOffsets, head.length == file.size() ? Segment.allShards() : shards)) {
       List<Entry> found = new ArrayList<>();
       sound &= Entry.scan(read(range), found);
       reader.accept(found);
@@ -118,7 +121,7 @@ final class SegmentReader {
   }
 
   /** Offsets are trusted only if they rise and stay within the file. */
-  private int[] offsets(byte[] head, int at) {
+  private int[] offsets(int at) {
     if (head.length < at + Segment.OFFSETS * Integer.BYTES) {
       return new int[0];
     }
@@ -148,6 +151,10 @@ final class SegmentReader {
   }
 
   private byte[] read(Range range) {
+    return range.to() <= head.length ? Arrays.copyOfRange(head, range.from(), range.to()) : fetch(range);
+  }
+
+  private byte[] fetch(Range range) {
     byte[] bytes = new byte[range.to() - range.from()];
     if (bytes.length > 0) {
       try (ObjectStore.Reader reader = store.open(file.key())) {

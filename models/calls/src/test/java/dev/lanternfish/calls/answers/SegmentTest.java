@@ -67,6 +67,20 @@ class SegmentTest {
   }
 
   @Test
+  void aSmallSegmentTakesOneReadToIndexAndOneToRestore() {
+    List<Entry> entries = upload(samples.entries(500, 20));
+    var listing = new SegmentListing(store, SHELF);
+    long series = listing.refresh().getFirst().name().series();
+
+    load(second, Segment.allShards());
+    new SeriesReader(store, second, SHELF, listing).read(series, Set.of(entries.getFirst().key()));
+
+    assertThat(store.reads).hasValue(2);
+    assertThat(second.get(SHELF, entries.stream().map(Entry::key).toList(), NOW))
+        .hasOnlyElementsOfType(LocalAnswers.Found.Here.class);
+  }
+
+  @Test
   void aSegmentOfOtherShardsIsNotOpened() {
     upload(samples.entries(5000, 1).stream().filter(entry -> entry.key().shard() == 5).toList());
     BitSet shards = new BitSet();
