@@ -45,6 +45,7 @@ final class Accountant {
   private Map<Peer, Amounts> fair = Map.of();
 
   private List<Peer> owners = List.of();
+  private Map<String, String> standIns = Map.of();
   private Account written;
   private int leastOwners;
   private int lastCalledFor;
@@ -194,16 +195,22 @@ final class Accountant {
       leastOwners = 0;
     }
     List<Peer> chosen = choice.choose(dealer.ownerCount(quota, leastOwners), workers, now);
-    if (!chosen.equals(owners)) {
+    if (!chosen.equals(owners) || !choice.standIns().equals(standIns)) {
       owners = chosen;
+      standIns = choice.standIns();
       lending.callIn();
       dealt = new LinkedHashMap<>();
       if (!owners.isEmpty()) {
-        Deal deal = new Deal(owners);
+        Deal deal = new Deal(owners, standIns);
         owners.forEach(owner -> dealt.put(owner, deal.shardCount(owner)));
       }
     }
     return owners;
+  }
+
+  /** Those among the owners that were last chosen. */
+  Map<String, String> standIns() {
+    return standIns;
   }
 
   /** The account for the ledger of that number. */

@@ -111,7 +111,7 @@ public record Ledger(
         keeper,
         hearsWorkers,
         voters(),
-        new View(damaged, view.members(), view.owners()),
+        new View(damaged, view.members(), view.owners(), view.standIns()),
         catalogVersion,
         quotasChangedIn,
         held);

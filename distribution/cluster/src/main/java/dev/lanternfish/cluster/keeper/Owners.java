@@ -16,7 +16,7 @@ import java.util.Set;
 /**
  * Chooses one gateway's owners. In the end the choice depends on names alone, so a worker that
  * restarts takes up its old place. But each move of shards costs some quota and a load from the
- * store, so while requests flow it gets there in steps.
+ * store, so while requests flow it gets there in steps, and an owner that leaves has a stand-in until it is back.
  */
 final class Owners {
   /** How long a worker is a member before it takes shards from owners that are busy. */
@@ -47,6 +47,7 @@ final class Owners {
   private final String gateway;
   private final Map<Peer, Long> cutOffSince = new HashMap<>();
   private final Set<Peer> dealtOut = new HashSet<>();
+  private final StandIns standIns = new StandIns();
   private Set<Peer> current;
   private long sentAt = NEVER;
   private long sendingSince = NEVER;
@@ -66,12 +67,7 @@ final class Owners {
   }
 
   List<Peer> choose(int count, List<Candidate> workers, long now) {
-    List<Candidate> ranked =
-        workers.stream()
-            .map(each -> new Ranked(Deal.hash(gateway + "/" + each.peer().name()), each))
-            .sorted(Comparator.comparingLong(Ranked::rank))
-            .map(Ranked::candidate)
-            .toList();
+    List<Candidate> ranked = rank(workers);
     noteWhoIsCutOff(ranked, now);
     List<Candidate> able = ranked.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
     if (able.isEmpty()) {
@@ -80,22 +76,57 @@ final class Owners {
               ? ranked.stream().filter(this::owns).toList()
               : ranked;
     }
+    if (now - sentAt < BUSY_FOR) {
+      changeStandIns(able, now);
+    } else {
+      standIns.clear();
+    }
+    able = rank(able).stream().filter(each -> !standIns.actFor(each.peer().name())).toList();
     long staying = able.stream().filter(this::owns).count();
     boolean inSteps = now - sentAt < BUSY_FOR && 2 * staying >= Math.min(count, able.size());
     List<Peer> chosen =
         (inSteps ? nextStep(count, able, staying, now) : able)
             .stream().limit(count).map(Candidate::peer).toList();
     current = Set.copyOf(chosen);
+    standIns.retain(current);
     return chosen;
+  }
+
+  Map<String, String> standIns() {
+    return standIns.byName();
+  }
+
+  private List<Candidate> rank(List<Candidate> workers) {
+    return workers.stream()
+            .map(each -> new Ranked(Deal.hash(gateway + "/" + standIns.placeOf(each.peer())), each))
+            .sorted(Comparator.comparingLong(Ranked::rank))
+            .map(Ranked::candidate)
+            .toList();
+  }
+
+  private void changeStandIns(List<Candidate> able, long now) {
+    List<Peer> ready = able.stream().filter(each -> isReady(each, now)).map(Candidate::peer).toList();
+    current = standIns.fillIn(current, ready, now);
+    List<Peer> back = ready.stream().filter(each -> standIns.actFor(each.name())).limit(mostNewcomers(current.size(), now)).toList();
+    stepAt = back.isEmpty() ? stepAt : now;
+    current = standIns.relieve(current, back);
+  }
+
+  private boolean isReady(Candidate candidate, long now) {
+    return owns(candidate) || now - candidate.since() >= WARM_AFTER;
+  }
+
+  private long mostNewcomers(long owners, long now) {
+    return now - stepAt < STEP ? 0 : Math.max(1, owners / OWNERS_PER_NEWCOMER);
   }
 
   private List<Candidate> nextStep(int count, List<Candidate> able, long staying, long now) {
     List<Candidate> newcomers =
         able.stream()
-            .filter(each -> owns(each) || now - each.since() >= WARM_AFTER)
+            .filter(each -> isReady(each, now))
             .limit(count)
             .filter(each -> !owns(each))
-            .limit(now - stepAt < STEP ? 0 : Math.max(1, staying / OWNERS_PER_NEWCOMER))
+            .limit(mostNewcomers(staying, now))
             .toList();
     stepAt = newcomers.isEmpty() ? stepAt : now;
     return able.stream().filter(each -> owns(each) || newcomers.contains(each)).toList();

@@ -247,6 +247,7 @@ final class Term {
           }
         });
     Map<String, List<String>> owners = new TreeMap<>();
+    Map<String, Map<String, String>> standIns = new TreeMap<>();
     quotas
         .byGateway()
         .forEach(
@@ -254,12 +255,13 @@ final class Term {
               List<Peer> dealt =
                   accountant(gateway, quota).deal(dealer, quota, roster.candidates(gateway), now);
               owners.put(gateway, dealt.stream().map(Peer::name).toList());
+              standIns.put(gateway, accountant(gateway, quota).standIns());
             });
     View written = ledger.view();
     List<Member> alive = roster.members();
-    return alive.equals(written.members()) && owners.equals(written.owners())
+    return alive.equals(written.members()) && owners.equals(written.owners()) && standIns.equals(written.standIns())
         ? written
-        : new View(number, alive, owners);
+        : new View(number, alive, owners, standIns);
   }
 
   private Accountant accountant(String gateway, Quota quota) {

@@ -31,8 +31,9 @@ record KnownView(View view, Map<String, Member> byName, Map<String, Deal> deals)
                   names.stream().map(name -> requireNonNull(members.get(name)).peer()).toList();
               Deal old = deals.get(gateway);
               if (!owners.isEmpty()) {
-                boolean same = old != null && old.owners().equals(owners);
-                nextDeals.put(gateway, same ? old : new Deal(owners));
+                Map<String, String> standIns = next.standInsAt(gateway);
+                boolean same = old != null && old.owners().equals(owners) && old.standIns().equals(standIns);
+                nextDeals.put(gateway, same ? old : new Deal(owners, standIns));
               }
             });
     return new KnownView(next, members, nextDeals);

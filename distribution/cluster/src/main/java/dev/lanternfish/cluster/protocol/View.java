@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.protocol;
 
+import dev.lanternfish.cluster.Deal;
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.cluster.Member;
 import java.util.HashSet;
 import java.util.List;
@@ -13,9 +15,10 @@ import java.util.TreeMap;
  * @param version the number of the ledger in which it last changed
  * @param members by name
  * @param owners the names of each gateway's owners
+ * @param standIns for each gateway, as {@link Deal} takes them; null in format 1
  */
-public record View(long version, List<Member> members, Map<String, List<String>> owners) {
-  public static final View EMPTY = new View(0, List.of(), Map.of());
+public record View(long version, List<Member> members, Map<String, List<String>> owners, @Nullable Map<String, Map<String, String>> standIns) {
+  public static final View EMPTY = new View(0, List.of(), Map.of(), Map.of());
 
   /** The step between two views. It spares a large cluster from sending all members to all. */
   public record Change(
@@ -23,11 +26,15 @@ public record View(long version, List<Member> members, Map<String, List<String>>
       long to,
       List<Member> removed,
       List<Member> added,
-      Map<String, List<String>> owners) {}
+      Map<String, List<String>> owners, @Nullable Map<String, Map<String, String>> standIns) {}
+
+  public Map<String, String> standInsAt(String gateway) {
+    return standIns == null ? Map.of() : standIns.getOrDefault(gateway, Map.of());
+  }
 
   public Change since(View old) {
     return new Change(
-        old.version, version, without(old.members, members), without(members, old.members), owners);
+        old.version, version, without(old.members, members), without(members, old.members), owners, standIns);
   }
 
   /** The view after a change that starts from this one. */
@@ -35,7 +42,7 @@ public record View(long version, List<Member> members, Map<String, List<String>>
     Map<String, Member> byName = new TreeMap<>();
     without(members, change.removed()).forEach(member -> byName.put(member.name(), member));
     change.added().forEach(member -> byName.put(member.name(), member));
-    return new View(change.to(), List.copyOf(byName.values()), change.owners());
+    return new View(change.to(), List.copyOf(byName.values()), change.owners(), change.standIns());
   }
 
   private static List<Member> without(List<Member> all, List<Member> others) {

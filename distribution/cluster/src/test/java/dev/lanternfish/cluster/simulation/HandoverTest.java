@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.simulation;
 
+import dev.lanternfish.cluster.Deal;
+import java.util.stream.IntStream;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
@@ -47,6 +49,52 @@ class HandoverTest extends Scenario {
     System.out.printf("restart after %d s: an owner stalled for %.1f s%n", after, longest / 10.0);
     assertThat(owners()).contains(victim);
     assertThat(longest).isLessThan(25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartMovesOnlyThatOwnersShardsThereAndBack(boolean drained) {
+    start(perSecond(4000), 1, 20);
+    rate(10);
+    List<String> before = ownersByShard();
+    Machine leaver = owners().getFirst();
+    String name = leaver.node().member.name();
+    if (drained) {
+      leaver.node().control.drain();
+      rate(2);
+    }
+    leaver.kill(false);
+    rate(5);
+
+    List<String> meanwhile = ownersByShard();
+    String standIn = meanwhile.get(before.indexOf(name));
+    assertThat(before).doesNotContain(standIn);
+    assertThat(meanwhile).isEqualTo(before.stream().map(each -> each.equals(name) ? standIn : each).toList());
+    leaver.start();
+    rate(3);
+    assertThat(ownersByShard()).isEqualTo(meanwhile);
+    rate(5);
+    assertThat(ownersByShard()).isEqualTo(before);
+  }
+
+  @Test
+  void eightyWorkersRestartedInTurn() {
+    start(perSecond(15_000), 1, 80);
+    rate(10);
+    List<String> before = ownersByShard();
+    for (int i = 0; i < 80; i++) {
+      Machine worker = workers().get(i);
+      world.time.after(i * SECOND, () -> worker.node().control.drain());
+      world.time.after((i + 2) * SECOND, () -> worker.kill(false));
+      world.time.after((i + 4) * SECOND, worker::start);
+    }
+    assertThat(lost("80 restarts in 80 s", 95, 15_000)).isLessThan(3);
+    assertThat(ownersByShard()).isEqualTo(before);
+  }
+
+  private List<String> ownersByShard() {
+    Deal deal = world.keeper().node().control.deal(World.GATEWAY).orElseThrow();
+    return IntStream.range(0, Deal.SHARDS).mapToObj(shard -> deal.owner(shard).name()).toList();
   }
 
   @Test
