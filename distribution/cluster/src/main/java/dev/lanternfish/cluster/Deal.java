@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,15 +9,16 @@ import com.google.common.hash.Hashing;
 import dev.lanternfish.net.Peer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
  * Which worker owns each shard of one gateway's requests.
  *
  * <p>A shard goes to the owner whose name scores highest for it. So an owner that leaves or joins
- * moves no shards but its own, and one that restarts gets back the shards that its disk knows. An owner that stands in for another scores by that one's name, and so gets just its shards.
- * Nodes may briefly hold different deals: an owner serves whatever it is asked while it has
- * permits.
+ * moves no shards but its own, and one that restarts gets back the shards that its disk knows. An
+ * owner that stands in for another scores by that one's name, and so gets just its shards. Nodes
+ * may briefly hold different deals: an owner serves whatever it is asked while it has permits.
  */
 public final class Deal {
   public static final int SHARDS = 1024;

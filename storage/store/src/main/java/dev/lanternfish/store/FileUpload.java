@@ -28,7 +28,10 @@ final class FileUpload extends ObjectStore.Upload {
 
   FileUpload(Path target) throws IOException {
     this.target = target;
-    temporary = Path.of(target + UNFINISHED + UUID.randomUUID());
+    // The suffix is short, since the whole name must fit in 255 bytes.
+    temporary =
+        Path.of(
+            target + UNFINISHED + Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
     out = new FileOutputStream(Files.createFile(temporary, DirectoryStore.FILE_MODE).toFile());
   }
 

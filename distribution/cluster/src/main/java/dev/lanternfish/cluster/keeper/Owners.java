@@ -16,7 +16,8 @@ import java.util.Set;
 /**
  * Chooses one gateway's owners. In the end the choice depends on names alone, so a worker that
  * restarts takes up its old place. But each move of shards costs some quota and a load from the
- * store, so while requests flow it gets there in steps, and an owner that leaves has a stand-in until it is back.
+ * store, so while requests flow it gets there in steps, and an owner that leaves has a stand-in
+ * until it is back.
  */
 final class Owners {
   /** How long a worker is a member before it takes shards from owners that are busy. */
@@ -98,16 +99,21 @@ final class Owners {
 
   private List<Candidate> rank(List<Candidate> workers) {
     return workers.stream()
-            .map(each -> new Ranked(Deal.hash(gateway + "/" + standIns.placeOf(each.peer())), each))
-            .sorted(Comparator.comparingLong(Ranked::rank))
-            .map(Ranked::candidate)
-            .toList();
+        .map(each -> new Ranked(Deal.hash(gateway + "/" + standIns.placeOf(each.peer())), each))
+        .sorted(Comparator.comparingLong(Ranked::rank))
+        .map(Ranked::candidate)
+        .toList();
   }
 
   private void changeStandIns(List<Candidate> able, long now) {
-    List<Peer> ready = able.stream().filter(each -> isReady(each, now)).map(Candidate::peer).toList();
+    List<Peer> ready =
+        able.stream().filter(each -> isReady(each, now)).map(Candidate::peer).toList();
     current = standIns.fillIn(current, ready, now);
-    List<Peer> back = ready.stream().filter(each -> standIns.actFor(each.name())).limit(mostNewcomers(current.size(), now)).toList();
+    List<Peer> back =
+        ready.stream()
+            .filter(each -> standIns.actFor(each.name()))
+            .limit(mostNewcomers(current.size(), now))
+            .toList();
     stepAt = back.isEmpty() ? stepAt : now;
     current = standIns.relieve(current, back);
   }

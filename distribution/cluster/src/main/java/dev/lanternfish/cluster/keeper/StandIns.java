@@ -1,15 +1,13 @@
 package dev.lanternfish.cluster.keeper;
 
-import com.google.common.collect.Sets;
-import java.util.Iterator;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.net.Peer;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,8 +35,10 @@ final class StandIns {
     places.values().removeIf(place -> now - place.since() > LONGEST);
     Set<Peer> next = new HashSet<>(owners);
     next.retainAll(Set.copyOf(ready));
-    Iterator<Peer> spare = ready.stream().filter(each -> !owners.contains(each) && !actFor(each.name())).iterator();
-    for (Peer gone : Sets.difference(owners, next).stream().sorted(Comparator.comparing(Peer::name)).toList()) {
+    Iterator<Peer> spare =
+        ready.stream().filter(each -> !owners.contains(each) && !actFor(each.name())).iterator();
+    for (Peer gone :
+        Sets.difference(owners, next).stream().sorted(Comparator.comparing(Peer::name)).toList()) {
       Place place = places.remove(gone);
       if (spare.hasNext()) {
         Peer standIn = spare.next();

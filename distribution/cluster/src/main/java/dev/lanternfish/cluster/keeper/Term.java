@@ -259,7 +259,9 @@ final class Term {
             });
     View written = ledger.view();
     List<Member> alive = roster.members();
-    return alive.equals(written.members()) && owners.equals(written.owners()) && standIns.equals(written.standIns())
+    return alive.equals(written.members())
+            && owners.equals(written.owners())
+            && standIns.equals(written.standIns())
         ? written
         : new View(number, alive, owners, standIns);
   }

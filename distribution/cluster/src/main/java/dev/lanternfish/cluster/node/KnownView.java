@@ -32,7 +32,8 @@ record KnownView(View view, Map<String, Member> byName, Map<String, Deal> deals)
               Deal old = deals.get(gateway);
               if (!owners.isEmpty()) {
                 Map<String, String> standIns = next.standInsAt(gateway);
-                boolean same = old != null && old.owners().equals(owners) && old.standIns().equals(standIns);
+                boolean same =
+                    old != null && old.owners().equals(owners) && old.standIns().equals(standIns);
                 nextDeals.put(gateway, same ? old : new Deal(owners, standIns));
               }
             });

@@ -1,13 +1,13 @@
 package dev.lanternfish.cluster.protocol;
 
 import dev.lanternfish.cluster.Deal;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.cluster.Member;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the keeper's ledger that every node follows.
@@ -17,7 +17,11 @@ import java.util.TreeMap;
  * @param owners the names of each gateway's owners
  * @param standIns for each gateway, as {@link Deal} takes them; null in format 1
  */
-public record View(long version, List<Member> members, Map<String, List<String>> owners, @Nullable Map<String, Map<String, String>> standIns) {
+public record View(
+    long version,
+    List<Member> members,
+    Map<String, List<String>> owners,
+    @Nullable Map<String, Map<String, String>> standIns) {
   public static final View EMPTY = new View(0, List.of(), Map.of(), Map.of());
 
   /** The step between two views. It spares a large cluster from sending all members to all. */
@@ -26,7 +30,8 @@ public record View(long version, List<Member> members, Map<String, List<String>>
       long to,
       List<Member> removed,
       List<Member> added,
-      Map<String, List<String>> owners, @Nullable Map<String, Map<String, String>> standIns) {}
+      Map<String, List<String>> owners,
+      @Nullable Map<String, Map<String, String>> standIns) {}
 
   public Map<String, String> standInsAt(String gateway) {
     return standIns == null ? Map.of() : standIns.getOrDefault(gateway, Map.of());
@@ -34,7 +39,12 @@ public record View(long version, List<Member> members, Map<String, List<String>>
 
   public Change since(View old) {
     return new Change(
-        old.version, version, without(old.members, members), without(members, old.members), owners, standIns);
+        old.version,
+        version,
+        without(old.members, members),
+        without(members, old.members),
+        owners,
+        standIns);
   }
 
   /** The view after a change that starts from this one. */

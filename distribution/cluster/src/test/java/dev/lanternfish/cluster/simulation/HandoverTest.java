@@ -1,18 +1,18 @@
 package dev.lanternfish.cluster.simulation;
 
-import dev.lanternfish.cluster.Deal;
-import java.util.stream.IntStream;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,7 +69,8 @@ class HandoverTest extends Scenario {
     List<String> meanwhile = ownersByShard();
     String standIn = meanwhile.get(before.indexOf(name));
     assertThat(before).doesNotContain(standIn);
-    assertThat(meanwhile).isEqualTo(before.stream().map(each -> each.equals(name) ? standIn : each).toList());
+    assertThat(meanwhile)
+        .isEqualTo(before.stream().map(each -> each.equals(name) ? standIn : each).toList());
     leaver.start();
     rate(3);
     assertThat(ownersByShard()).isEqualTo(meanwhile);

@@ -32,17 +32,19 @@ final class Segment {
    *
    * @param series shared by the small segments that one writer adds in a row and by what it merges
    *     them into. An index points to the series, so a merge changes no index
-   * @param shards a bit for each shard, folded so that the name fits a file system's 255 bytes
+   * @param shards a bit for each shard, and one after those. Version 1 lacks that, and folds them
+   *     in half
    */
   record Name(long createdAtMillis, long expiresAtMillis, long series, BitSet shards) {
-    private static final int SHARD_BITS = 512;
+    private static final int FOLDED_BITS = 512;
     private static final BaseEncoding BITS = BaseEncoding.base64Url().omitPadding();
     private static final Pattern FORM =
         Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([\\w-]*)");
 
     static Name of(long createdAtMillis, long series, List<Entry> entries) {
       BitSet shards = new BitSet();
-      entries.forEach(entry -> shards.set(entry.key().shard() % SHARD_BITS));
+      entries.forEach(entry -> shards.set(entry.key().shard()));
+      shards.set(Deal.SHARDS);
       long expiresAt = entries.stream().mapToLong(Entry::expiresAtMillis).max().orElse(0);
       return new Name(createdAtMillis, expiresAt, series, shards);
     }
@@ -61,7 +63,8 @@ final class Segment {
     }
 
     boolean mayHoldAny(BitSet wanted) {
-      return wanted.stream().anyMatch(shard -> shards.get(shard % SHARD_BITS));
+      int bits = shards.get(Deal.SHARDS) ? Deal.SHARDS : FOLDED_BITS;
+      return wanted.stream().anyMatch(shard -> shards.get(shard % bits));
     }
 
     @Override

@@ -42,12 +42,14 @@ final class SegmentReader {
   SegmentReader(ObjectStore store, ObjectStore.Listed file) {
     this.store = store;
     this.file = file;
-    head = fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : Segment.HEAD_BYTES));
+    head =
+        fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : Segment.HEAD_BYTES));
     int version = head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
     boolean hasDirectory =
         version == Segment.VERSION_2
             && Records.is(
-                Records.Kind.DIRECTORY, Arrays.copyOfRange(head, Integer.BYTES, Segment.HEAD_BYTES));
+                Records.Kind.DIRECTORY,
+                Arrays.copyOfRange(head, Integer.BYTES, Segment.HEAD_BYTES));
     int body = Integer.BYTES + Records.HEADER_BYTES;
     if (hasDirectory) {
       answerOffsets = offsets(body);
@@ -88,7 +90,8 @@ final class SegmentReader {
   /** Hands over the answers of the shards, and any that are read with them. One may come twice. */
   void entries(BitSet shards, Consumer<List<Entry>> reader) {
     boolean sound = answerOffsets.length > 0;
-    for (Range range : ranges(answerOffsets, head.length == file.size() ? Segment.allShards() : shards)) {
+    for (Range range :
+        ranges(answerOffsets, head.length == file.size() ? Segment.allShards() : shards)) {
       List<Entry> found = new ArrayList<>();
       sound &= Entry.scan(read(range), found);
       reader.accept(found);
@@ -151,7 +154,9 @@ final class SegmentReader {
   }
 
   private byte[] read(Range range) {
-    return range.to() <= head.length ? Arrays.copyOfRange(head, range.from(), range.to()) : fetch(range);
+    return range.to() <= head.length
+        ? Arrays.copyOfRange(head, range.from(), range.to())
+        : fetch(range);
   }
 
   private byte[] fetch(Range range) {

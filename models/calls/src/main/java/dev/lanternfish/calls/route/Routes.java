@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The keeper's deals, less the owners that this node has just lost. Their shards go to the
- * other owners, as the keeper will deal them unless it has a worker to spare.
+ * The keeper's deals, less the owners that this node has just lost. Their shards go to the other
+ * owners, as the keeper will deal them unless it has a worker to spare.
  */
 final class Routes {
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -44,7 +44,8 @@ final class Routes {
     if (owners.isEmpty()) {
       return Optional.empty();
     }
-    return Optional.of(owners.size() == deal.owners().size() ? deal : new Deal(owners, deal.standIns()));
+    return Optional.of(
+        owners.size() == deal.owners().size() ? deal : new Deal(owners, deal.standIns()));
   }
 
   void avoid(Peer owner) {

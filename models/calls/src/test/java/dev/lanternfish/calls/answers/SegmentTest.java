@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.cluster.Deal;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -84,11 +85,39 @@ class SegmentTest {
   void aSegmentOfOtherShardsIsNotOpened() {
     upload(samples.entries(5000, 1).stream().filter(entry -> entry.key().shard() == 5).toList());
     BitSet shards = new BitSet();
-    shards.set(6, 100);
+    shards.set(6, 1024);
 
     load(second, shards);
 
     assertThat(store.reads).hasValue(0);
+  }
+
+  @Test
+  void aVersionOneNameStandsForBothShardsOfEachBit() {
+    Segment.Name name = Segment.Name.parse("answers/1-2-3-IA").orElseThrow();
+
+    assertThat(IntStream.range(0, 1024).filter(shard -> name.mayHoldAny(only(shard))))
+        .containsExactly(5, 517);
+  }
+
+  @Test
+  void theLongestNameFitsInADirectory(@TempDir Path directory) {
+    BitSet shards = new BitSet();
+    shards.set(0, 1025);
+    var name = new Segment.Name(NOW, NOW + DAY, 999_999_999_999_999_999L, shards);
+    try (ObjectStore files = new DirectoryStore(directory)) {
+      files.put(Shelf.prefix(SHELF) + name, new byte[1]);
+
+      assertThat(SegmentListing.list(files, Shelf.ROOT))
+          .singleElement()
+          .returns(name, SegmentListing.Listed::name);
+    }
+  }
+
+  private static BitSet only(int shard) {
+    BitSet shards = new BitSet();
+    shards.set(shard);
+    return shards;
   }
 
   @Test
