@@ -78,6 +78,14 @@ Ten equivalent mutants are counted apart:
 | 1 | `EXPLAIN` no longer asks for its statement's needs, and only the binder has any for such a statement |
 | 1 | It was in `Coverage.waiting`, which nothing called. It is deleted |
 
+## The released code as a planted bug
+
+A test for a fault of 26a98fa should fail there. The harness starts nodes as processes, so 30 classes of cluster tests at f5fb59d were
+run with 26a98fa's jars on the nodes' class path: 116 of their 375 cases failed. They showed the lost and duplicated rows of `ConflictsTest`, the
+job that went on after a `REVOKE`, the ended node, the failed job behind Jetty, the ten times too many files, and the calls that a LIMIT did not stop.
+About half of the 116 prove less: they stopped at a new option, or came after a case that had written format 2 into the shared store. Unit tests
+and simulations cannot be run this way, since the classes that they call did not exist.
+
 ## What it taught
 
 - Whole-cluster tests guard the rule that they were written for, and few beside it. The table of statements and rights caught every removed check
