@@ -69,10 +69,15 @@ public sealed interface BoundStatement {
 
     Query returned();
 
+    /** Yields (file text, positions bigint[]): the rows to change in each of these files. */
+    Query positionsIn(List<String> files);
+
     /**
-     * The rows that replace those files, in parts to write one by one, shaped as for {@link
-     * Append}.
+     * The rows to add, in parts to write one by one, shaped as for {@link Append}.
+     *
+     * @param rewritten the files that they replace
+     * @param marked the other files with rows to change, from which those are deleted
      */
-    List<Query> contents(List<String> files, long changed, long inserted);
+    List<Query> contents(List<String> rewritten, List<String> marked, long changed, long inserted);
   }
 }

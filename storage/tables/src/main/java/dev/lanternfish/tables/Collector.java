@@ -145,7 +145,7 @@ final class Collector {
         need(snapshot.manifestListLocation());
         for (ManifestFile manifest : table.manifests(snapshot)) {
           if (need(manifest.path())) {
-            table.dataFiles(manifest).forEach(file -> need(file.location()));
+            table.contents(manifest).forEach(file -> need(file.location()));
           }
         }
       }

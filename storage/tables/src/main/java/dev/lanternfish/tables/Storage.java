@@ -14,6 +14,7 @@ import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
+import dev.lanternfish.tables.iceberg.PositionDeletes;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.io.Location;
@@ -39,6 +40,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final WatchedStore store;
   private final Locations locations;
   private final MetadataFiles metadata;
+  private final PositionDeletes deletes;
   private final TableScanner tableScanner;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
@@ -57,7 +59,8 @@ public final class Storage implements Scanner, AutoCloseable {
     metadata = new MetadataFiles(locations);
     ParquetFiles parquet = new ParquetFiles(locations, cache);
     Estimator estimator = new Estimator(parquet);
-    tableScanner = new TableScanner(metadata, parquet, estimator);
+    deletes = new PositionDeletes(locations, parquet);
+    tableScanner = new TableScanner(metadata, parquet, deletes, estimator);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
     externalColumns =
@@ -157,6 +160,10 @@ public final class Storage implements Scanner, AutoCloseable {
   void delete(List<String> keys) {
     eraseCopies.accept(keys);
     keys.forEach(store::delete);
+  }
+
+  PositionDeletes deletes() {
+    return deletes;
   }
 
   MetadataFiles metadata() {

@@ -6,6 +6,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.Marking;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioning;
 import dev.lanternfish.tables.iceberg.SmallFiles;
@@ -16,6 +17,7 @@ import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -72,7 +74,8 @@ public final class Table {
   }
 
   public long rows() {
-    return total(SnapshotSummary.TOTAL_RECORDS_PROP);
+    return total(SnapshotSummary.TOTAL_RECORDS_PROP)
+        - total(SnapshotSummary.TOTAL_POS_DELETES_PROP);
   }
 
   public long bytes() {
@@ -81,14 +84,27 @@ public final class Table {
 
   /** The data files, named as the hidden file column names them. */
   public List<String> files() {
-    return dataFiles().map(DataFile::location).toList();
+    return tasks().stream().map(task -> task.file().location()).toList();
   }
 
-  /** The small data files that share a partition with another. Compaction rewrites these. */
-  public List<String> smallFiles() {
-    return SmallFiles.mergeable(metadata.spec(), dataFiles().toList()).stream()
+  /**
+   * The data files that compaction rewrites: small ones that share a partition with another, and
+   * those that hold deleted rows.
+   */
+  public List<String> untidyFiles() {
+    List<FileScanTask> tasks = tasks();
+    return Stream.concat(
+            SmallFiles.mergeable(metadata.spec(), tasks.stream().map(FileScanTask::file).toList())
+                .stream(),
+            tasks.stream().filter(task -> !task.deletes().isEmpty()).map(FileScanTask::file))
         .map(DataFile::location)
+        .distinct()
         .toList();
+  }
+
+  /** See {@link Marking#choose}. */
+  public Set<String> filesToMark(Map<String, Long> changedRows) {
+    return Marking.choose(tasks(), changedRows);
   }
 
   /** Those of a write's files that are too many for their partitions, and should be merged. */
@@ -128,9 +144,8 @@ public final class Table {
     return TableSchema.of(metadata);
   }
 
-  private Stream<DataFile> dataFiles() {
-    return TableScanner.plan(files, metadata, Expressions.alwaysTrue()).stream()
-        .map(FileScanTask::file);
+  private List<FileScanTask> tasks() {
+    return TableScanner.plan(files, metadata, Expressions.alwaysTrue());
   }
 
   private long total(String property) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the table in the transaction's snapshot, or null if the transaction made it
  * @param after the table as the transaction has it, or null if it dropped it
- * @param removed the data files that it replaced
+ * @param removed the data files that it replaced, or deleted rows from
  * @param overtaken whether another has changed the table since the transaction first used it
  */
 record TableChange(

@@ -10,7 +10,6 @@ import dev.lanternfish.tables.schema.TableSchema;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -70,10 +69,10 @@ final class TableMerge {
     boolean checksAbsence = !change.absence().added().isEmpty();
     if (checksAbsence || !change.removed().isEmpty()) {
       requireAffordable(their, maxCost);
-      if (their.added().stream().anyMatch(change.absence()::mayBeIn)) {
+      if (their.addedData().stream().anyMatch(change.absence()::mayBeIn)) {
         throw ConflictException.of(new ConflictException.Race(before.name(), true));
       }
-      if (their.removed().stream().map(DataFile::location).anyMatch(change.removed()::contains)) {
+      if (their.changedData().stream().anyMatch(change.removed()::contains)) {
         throw ConflictException.on(before.name());
       }
     }

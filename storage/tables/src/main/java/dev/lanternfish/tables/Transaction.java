@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -70,7 +71,7 @@ public final class Transaction implements AutoCloseable {
     this.tables = tables;
     this.storage = storage;
     this.names = names;
-    editor = new TableEditor(storage.metadata(), names);
+    editor = new TableEditor(storage.metadata(), storage.deletes(), names);
     merge = new TableMerge(storage.metadata(), editor);
     this.base = base;
     view = base;
@@ -161,9 +162,21 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Conflicts with a transaction that removed one of the same files first. */
   public void replace(TableName name, Collection<String> removed, List<WrittenFile> added) {
-    if (removed.isEmpty()) {
+    replace(name, removed, Map.of(), added);
+  }
+
+  /**
+   * Conflicts with a transaction that first removed one of the same files, or rows from it.
+   *
+   * @param deleted the positions of the rows to delete from each of some files that stay
+   */
+  public void replace(
+      TableName name,
+      Collection<String> removed,
+      Map<String, int[]> deleted,
+      List<WrittenFile> added) {
+    if (removed.isEmpty() && deleted.isEmpty()) {
       append(name, added);
       return;
     }
@@ -171,8 +184,11 @@ public final class Transaction implements AutoCloseable {
     edit(
         name,
         Reliance.SHAPE,
-        files,
-        table -> editor.replace(table, files, added).orElseThrow(() -> ConflictException.on(name)));
+        Sets.union(files, deleted.keySet()),
+        table ->
+            editor
+                .replace(table, files, deleted, added)
+                .orElseThrow(() -> ConflictException.on(name)));
   }
 
   public void truncate(TableName name) {
@@ -386,7 +402,7 @@ public final class Transaction implements AutoCloseable {
     if (change.absence().isChecked()) {
       MetadataFiles files = storage.metadata();
       var written = new FileChanges(files, table, files.table(edited.metadataLocation()));
-      change = change.with(change.absence().adding(written.added()));
+      change = change.with(change.absence().adding(written.addedData()));
     }
     record(name, change);
   }

@@ -185,10 +185,10 @@ class TransactionTest {
     one.commit(
         transaction -> {
           Table table = transaction.table(T).orElseThrow();
-          transaction.replace(T, table.smallFiles(), one.write(table, one.read(transaction)));
+          transaction.replace(T, table.untidyFiles(), one.write(table, one.read(transaction)));
         });
     assertThat(other.table().files()).hasSize(1);
-    assertThat(other.table().smallFiles()).isEmpty();
+    assertThat(other.table().untidyFiles()).isEmpty();
     assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L));
   }
 

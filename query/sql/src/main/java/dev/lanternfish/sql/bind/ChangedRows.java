@@ -112,19 +112,36 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
   }
 
   @Override
-  public List<Query> contents(List<String> files, long changed, long inserted) {
-    if (newRow().isEmpty()) {
-      return List.of(untouched(files));
-    }
-    if (changed > MAX_REPLACED_IN_PLACE) {
-      return List.of(untouched(files), newRows(Terms.not(deleted())));
-    }
+  public Query positionsIn(List<String> files) {
+    Assignment file = Assignment.of("file", file());
+    Variable positions = new Variable("positions", SqlType.arrayOf(SqlType.BIGINT));
+    return new Query(
+        new Rel.Aggregate(
+            new Rel.Filter(stored.rel(), StoredRows.isOneOf(file(), files)),
+            List.of(file),
+            List.of(
+                new Rel.AggregateValue(
+                    positions, "array_agg", List.of(position()), false, null, List.of()))),
+        List.of(file.variable(), positions));
+  }
+
+  @Override
+  public List<Query> contents(
+      List<String> rewritten, List<String> marked, long changed, long inserted) {
+    boolean inPlace = !newRow().isEmpty() && changed <= MAX_REPLACED_IN_PLACE;
     List<Query> parts = new ArrayList<>();
-    if (changed > 0) {
-      parts.add(replacedInPlace(files));
+    if (!rewritten.isEmpty()) {
+      parts.add(inPlace ? replacedInPlace(rewritten) : untouched(rewritten));
     }
-    if (inserted > 0) {
-      parts.add(newRows(Terms.isNull(file())));
+    if (newRow().isEmpty()) {
+      return parts;
+    }
+    Term kept = Terms.not(deleted());
+    if (!inPlace || rewritten.isEmpty()) {
+      parts.add(newRows(kept));
+    } else if (inserted > 0 || !marked.isEmpty()) {
+      Term placed = Terms.coalesce(List.of(StoredRows.isOneOf(file(), rewritten), Terms.FALSE));
+      parts.add(newRows(Terms.and(List.of(kept, Terms.not(placed)))));
     }
     return parts;
   }

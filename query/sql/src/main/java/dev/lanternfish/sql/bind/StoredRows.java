@@ -40,8 +40,12 @@ record StoredRows(
   }
 
   Rel inFiles(List<String> files) {
+    return new Rel.Filter(all(), isOneOf(file, files));
+  }
+
+  static Term isOneOf(Term file, List<String> files) {
     List<Term> operands = Terms.concat(List.of(file), files.stream().map(Terms::text).toList());
-    return new Rel.Filter(all(), new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN));
+    return new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN);
   }
 
   /** Changing rows by what they hold would reveal it, so that takes the right to read them. */

@@ -147,7 +147,7 @@ public final class AuditLog {
             SqlType.BOOLEAN);
     List<Integer> all = IntStream.range(0, COLUMNS.size()).boxed().toList();
     List<Split> kept = storage.splits(new Scan(table.source(), all, isKept));
-    Set<String> small = Set.copyOf(table.smallFiles());
+    Set<String> small = Set.copyOf(table.untidyFiles());
     Set<String> removed = new HashSet<>(table.files());
     try (PageSink sink = storage.sink(table.writeTarget())) {
       for (Split split : kept) {

@@ -70,7 +70,7 @@ public final class SchemaCommands {
           });
     }
     Table table = scope.transaction().table(relation);
-    Compaction.merge(scope, table, table.smallFiles());
+    Compaction.merge(scope, table, table.untidyFiles());
   }
 
   private static Duration retention(String text) {

@@ -20,11 +20,11 @@ import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.WrittenFile;
 import io.trino.spi.Page;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,28 +190,43 @@ public final class Writes {
     if (bound.decidesEveryRow()) {
       scope.transaction().changeTables().relyOnRows(table.name());
     }
-    List<String> files = new ArrayList<>();
+    Map<String, Long> rowsByFile = new TreeMap<>();
     long changed = 0;
     long inserted = 0;
     for (var count : queries.collect(changes.countByFile())) {
       long rows = (Long) requireNonNull(count.get(1));
       if (count.get(0) instanceof String file) {
-        files.add(file);
+        rowsByFile.put(file, rows);
         changed += rows;
       } else {
         inserted = rows;
       }
     }
-    Collections.sort(files);
+    Map<String, int[]> marked = positions(changes, List.copyOf(table.filesToMark(rowsByFile)));
+    List<String> files =
+        rowsByFile.keySet().stream().filter(file -> !marked.containsKey(file)).toList();
     List<WrittenFile> written = new ArrayList<>();
-    for (Query part : changes.contents(files, changed, inserted)) {
+    for (Query part : changes.contents(files, List.copyOf(marked.keySet()), changed, inserted)) {
       written.addAll(queries.write(part, table, Map.of()));
     }
-    scope.transaction().changeTables().replace(table.name(), files, written);
+    scope.transaction().changeTables().replace(table.name(), files, marked, written);
     mergeScattered(table, written);
     return bound.returned().isEmpty()
         ? new Written(changed + inserted)
         : new Written(changed + inserted, queries.stream(changes.returned()));
+  }
+
+  private Map<String, int[]> positions(BoundStatement.StoredChanges changes, List<String> files) {
+    Map<String, int[]> positions = new TreeMap<>();
+    if (!files.isEmpty()) {
+      for (var row : queries.collect(changes.positionsIn(files))) {
+        positions.put(
+            (String) requireNonNull(row.get(0)),
+            ((List<?>) requireNonNull(row.get(1)))
+                .stream().mapToInt(position -> Math.toIntExact((Long) position)).toArray());
+      }
+    }
+    return positions;
   }
 
   /**

@@ -11,8 +11,11 @@ import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.tables.iceberg.PositionDeletes;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -54,9 +57,11 @@ public final class Restore {
     Totals copied = Totals.of(Parallel.map(files, file -> source.copy(file, store)));
 
     CatalogSnapshot catalog = source.catalog();
+    Locations copies = Locations.within(store, FileNames::key);
     TableEditor editor =
         new TableEditor(
-            new MetadataFiles(Locations.within(store, FileNames::key)),
+            new MetadataFiles(copies),
+            new PositionDeletes(copies, new ParquetFiles(copies, RangeCache.NONE)),
             new FileNames(catalog, false));
     Map<String, String> moved =
         Parallel.map(

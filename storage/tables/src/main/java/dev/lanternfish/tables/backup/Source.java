@@ -151,7 +151,7 @@ final class Source {
               attempt(
                   () -> {
                     table
-                        .dataFiles(manifest)
+                        .contents(manifest)
                         .forEach(data -> files.add(file(data.location(), data.fileSizeInBytes())));
                     files.add(metadataFile(manifest.path()));
                   },

@@ -1,7 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
 import static io.trino.spi.type.BigintType.BIGINT;
-import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -13,7 +12,6 @@ import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.parquet.Channel;
 import dev.lanternfish.tables.parquet.FileColumn;
-import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import io.trino.parquet.metadata.BlockMetadata;
@@ -31,14 +29,12 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SeekableInputStream;
-import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64Bitmap;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a split without the rows that Iceberg's deletion vectors and delete files remove. */
 final class DeletingPageSource implements PageSource {
@@ -49,12 +45,13 @@ final class DeletingPageSource implements PageSource {
 
   private final ParquetFiles parquet;
   private final int visibleChannels;
-  private final Roaring64Bitmap positions = new Roaring64Bitmap();
+  private final RoaringBitmap positions = new RoaringBitmap();
   private final Map<List<Integer>, Keys> keysByFields = new HashMap<>();
   private final PageSource rows;
 
   DeletingPageSource(
       ParquetFiles parquet,
+      PositionDeletes positionDeletes,
       FileIO files,
       Split split,
       List<BlockMetadata> rowGroups,
@@ -71,7 +68,7 @@ final class DeletingPageSource implements PageSource {
       }
       List<Integer> fields = delete.equalityFields();
       if (fields.isEmpty()) {
-        loadPositions(delete.file(), split.file().uri());
+        positions.or(positionDeletes.read(delete.file(), split.file().uri()));
         continue;
       }
       Keys keys = keysByFields.get(fields);
@@ -109,27 +106,10 @@ final class DeletingPageSource implements PageSource {
       puffin.seek(vector.offset());
       PositionDeleteIndex.deserialize(
               puffin.readNBytes(Math.toIntExact(vector.length())), described)
-          .forEach(positions::addLong);
+          .forEach(position -> positions.add(Math.toIntExact(position)));
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       throw StoreException.damaged(file.uri(), e);
     }
-  }
-
-  private void loadPositions(ScanSource.File file, String dataFile) {
-    Footer footer = parquet.footer(file);
-    NestedField path = MetadataColumns.DELETE_FILE_PATH;
-    NestedField position = MetadataColumns.DELETE_FILE_POS;
-    forEachRow(
-        file,
-        List.of(
-            new FileColumn(path, SqlType.TEXT, requireNonNull(footer.byName(path.name()))),
-            new FileColumn(
-                position, SqlType.BIGINT, requireNonNull(footer.byName(position.name())))),
-        row -> {
-          if (dataFile.equals(row.getFirst())) {
-            positions.addLong((Long) requireNonNull(row.getLast()));
-          }
-        });
   }
 
   private void loadKeys(
@@ -163,6 +143,9 @@ final class DeletingPageSource implements PageSource {
   public @Nullable SourcePage next() {
     for (SourcePage next = rows.next(); next != null; next = rows.next()) {
       SourcePage page = next;
+      if (!mayHaveDeleted(page)) {
+        return new LazyPage(page, visibleChannels, page::getBlock);
+      }
       int[] kept =
           IntStream.range(0, page.getPositionCount())
               .filter(position -> !isDeleted(page, position))
@@ -175,8 +158,18 @@ final class DeletingPageSource implements PageSource {
     return null;
   }
 
+  private boolean mayHaveDeleted(SourcePage page) {
+    return !keysByFields.isEmpty()
+        || positions.intersects(
+            rowNumber(page, 0), rowNumber(page, page.getPositionCount() - 1) + 1L);
+  }
+
+  private int rowNumber(SourcePage page, int position) {
+    return Math.toIntExact(BIGINT.getLong(page.getBlock(visibleChannels), position));
+  }
+
   private boolean isDeleted(SourcePage page, int position) {
-    if (positions.contains(BIGINT.getLong(page.getBlock(visibleChannels), position))) {
+    if (positions.contains(rowNumber(page, position))) {
       return true;
     }
     for (Keys keys : keysByFields.values()) {

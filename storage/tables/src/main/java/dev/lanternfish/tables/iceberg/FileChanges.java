@@ -2,40 +2,46 @@ package dev.lanternfish.tables.iceberg;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * The data files by which two versions of a table differ. Only the manifests that they do not share
- * are read, and only when the files are asked for.
+ * The data and delete files by which two versions of a table differ. Only the manifests that they
+ * do not share are read, and only when the files are asked for.
  */
 public final class FileChanges {
   private final Side before;
   private final Side after;
 
   /** The manifests that one version alone has, and their files by location. */
-  private record Side(List<ManifestFile> manifests, Supplier<Map<String, DataFile>> files) {
-    static Side of(MetadataFiles io, TableMetadata table, TableMetadata other) {
-      List<ManifestFile> own =
-          List.copyOf(Sets.difference(manifests(io, table), manifests(io, other)));
-      return new Side(own, Suppliers.memoize(() -> read(io, table, own)));
+  private record Side(List<ManifestFile> manifests, Supplier<Map<String, ContentFile<?>>> files) {
+    static Side of(TableFiles table, TableFiles other) {
+      List<ManifestFile> own = List.copyOf(Sets.difference(manifests(table), manifests(other)));
+      return new Side(own, Suppliers.memoize(() -> read(table, own)));
     }
 
-    private static Set<ManifestFile> manifests(MetadataFiles io, TableMetadata table) {
-      Snapshot snapshot = table.currentSnapshot();
-      return snapshot == null ? Set.of() : new LinkedHashSet<>(snapshot.dataManifests(io));
+    private static Set<ManifestFile> manifests(TableFiles table) {
+      Snapshot snapshot = table.table().currentSnapshot();
+      return snapshot == null ? Set.of() : new LinkedHashSet<>(table.manifests(snapshot));
+    }
+
+    private static Map<String, ContentFile<?>> read(TableFiles table, List<ManifestFile> own) {
+      Map<String, ContentFile<?>> files = new LinkedHashMap<>();
+      own.forEach(
+          manifest -> table.contents(manifest).forEach(file -> files.put(file.location(), file)));
+      return files;
     }
 
     long entries() {
@@ -44,7 +50,7 @@ public final class FileChanges {
           .sum();
     }
 
-    List<DataFile> without(Side other) {
+    List<ContentFile<?>> without(Side other) {
       return files.get().values().stream()
           .filter(file -> !other.files.get().containsKey(file.location()))
           .toList();
@@ -52,8 +58,8 @@ public final class FileChanges {
   }
 
   public FileChanges(MetadataFiles files, TableMetadata before, TableMetadata after) {
-    this.before = Side.of(files, before, after);
-    this.after = Side.of(files, after, before);
+    this.before = Side.of(new TableFiles(files, before), new TableFiles(files, after));
+    this.after = Side.of(new TableFiles(files, after), new TableFiles(files, before));
   }
 
   /** How many manifest entries it takes to list the files. */
@@ -61,24 +67,25 @@ public final class FileChanges {
     return before.entries() + after.entries();
   }
 
-  public List<DataFile> added() {
+  public List<DataFile> addedData() {
+    return added().stream().filter(DataFile.class::isInstance).map(DataFile.class::cast).toList();
+  }
+
+  /** The data files that were removed, or from which rows were deleted. */
+  public Set<String> changedData() {
+    return Stream.concat(
+            removed().stream().filter(DataFile.class::isInstance).map(ContentFile::location),
+            added().stream()
+                .filter(DeleteFile.class::isInstance)
+                .map(file -> ((DeleteFile) file).referencedDataFile()))
+        .collect(Collectors.toSet());
+  }
+
+  List<ContentFile<?>> added() {
     return after.without(before);
   }
 
-  public List<DataFile> removed() {
+  List<ContentFile<?>> removed() {
     return before.without(after);
-  }
-
-  private static Map<String, DataFile> read(
-      MetadataFiles io, TableMetadata table, List<ManifestFile> manifests) {
-    Map<String, DataFile> files = new LinkedHashMap<>();
-    for (ManifestFile manifest : manifests) {
-      try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, io, table.specsById())) {
-        reader.forEach(file -> files.put(file.location(), file));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    return files;
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -13,20 +15,25 @@ import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.WrittenFile;
 import dev.lanternfish.tables.schema.TableSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
@@ -37,6 +44,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Makes one version of a table from another. Each method stores a new metadata file and returns its
@@ -48,10 +56,14 @@ public final class TableEditor {
       Map.of(
           TableProperties.FORMAT_VERSION, "2", TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1");
 
+  private static final int DELETE_FILES_AT_ONCE = 16;
+
   private final MetadataFiles files;
+  private final PositionDeletes deletes;
   private final FileNames names;
 
-  public TableEditor(MetadataFiles files, FileNames names) {
+  public TableEditor(MetadataFiles files, PositionDeletes deletes, FileNames names) {
+    this.deletes = deletes;
     this.files = files;
     this.names = names;
   }
@@ -93,53 +105,78 @@ public final class TableEditor {
   }
 
   public String append(TableMetadata table, List<WrittenFile> added) {
-    return snapshot(
-        table,
-        staged -> {
-          AppendFiles append = staged.newAppend();
-          added.forEach(file -> append.appendFile(dataFile(table, file)));
-          return append;
-        });
+    return change(table, List.of(), Lists.transform(added, file -> dataFile(table, file)));
   }
 
-  /** Empty if one of the files to remove is no longer in the table. */
+  /**
+   * Empty if one of the files to change is no longer in the table.
+   *
+   * @param deleted the positions of the rows to delete from each of some files that stay
+   */
   public Optional<String> replace(
-      TableMetadata table, Set<String> removed, List<WrittenFile> added) {
-    List<DataFile> found =
+      TableMetadata table,
+      Set<String> removed,
+      Map<String, int[]> deleted,
+      List<WrittenFile> added) {
+    List<FileScanTask> found =
         TableScanner.plan(files, table, Expressions.alwaysTrue()).stream()
-            .map(FileScanTask::file)
-            .filter(file -> removed.contains(file.location()))
+            .filter(
+                task ->
+                    removed.contains(task.file().location())
+                        || deleted.containsKey(task.file().location()))
             .toList();
-    if (found.size() != removed.size()) {
+    if (found.size() != removed.size() + deleted.size()) {
       return Optional.empty();
     }
-    return Optional.of(
-        snapshot(
-            table,
-            staged -> {
-              OverwriteFiles overwrite = staged.newOverwrite();
-              found.forEach(overwrite::deleteFile);
-              added.forEach(file -> overwrite.addFile(dataFile(table, file)));
-              return overwrite;
-            }));
+    List<ContentFile<?>> before = new ArrayList<>();
+    List<Supplier<DeleteFile>> writes = new ArrayList<>();
+    for (FileScanTask task : found) {
+      before.addAll(task.deletes());
+      if (deleted.get(task.file().location()) instanceof int[] more) {
+        writes.add(
+            () -> {
+              RoaringBitmap all = deletes.of(task);
+              all.add(more);
+              return deletes.write(table, names, task.file(), all);
+            });
+      } else {
+        before.add(task.file());
+      }
+    }
+    List<ContentFile<?>> after = new ArrayList<>(together(writes));
+    added.forEach(file -> after.add(dataFile(table, file)));
+    return Optional.of(change(table, before, after));
+  }
+
+  private static List<DeleteFile> together(List<Supplier<DeleteFile>> writes) {
+    return writes.stream()
+        .gather(Gatherers.mapConcurrent(DELETE_FILES_AT_ONCE, Supplier::get))
+        .toList();
   }
 
   /** Repeats on this version the change of files that led to another. */
   public String apply(TableMetadata table, FileChanges changes) {
-    List<DataFile> removed = changes.removed();
-    List<DataFile> added = changes.added();
+    return change(table, changes.removed(), changes.added());
+  }
+
+  private String change(
+      TableMetadata table,
+      List<? extends ContentFile<?>> removed,
+      List<? extends ContentFile<?>> added) {
     return snapshot(
         table,
         staged -> {
-          if (removed.isEmpty()) {
+          if (removed.isEmpty() && added.stream().allMatch(DataFile.class::isInstance)) {
             AppendFiles append = staged.newAppend();
-            added.forEach(append::appendFile);
+            added.forEach(file -> append.appendFile((DataFile) file));
             return append;
           }
-          OverwriteFiles overwrite = staged.newOverwrite();
-          removed.forEach(overwrite::deleteFile);
-          added.forEach(overwrite::addFile);
-          return overwrite;
+          RowDelta delta = staged.newRowDelta();
+          Iterables.filter(removed, DataFile.class).forEach(delta::removeRows);
+          Iterables.filter(removed, DeleteFile.class).forEach(delta::removeDeletes);
+          Iterables.filter(added, DataFile.class).forEach(delta::addRows);
+          Iterables.filter(added, DeleteFile.class).forEach(delta::addDeletes);
+          return delta;
         });
   }
 
@@ -148,29 +185,32 @@ public final class TableEditor {
         table, staged -> staged.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
   }
 
-  /** A table in another store, to which its data files have been copied under the same keys. */
+  /**
+   * A table in another store, to which its data and delete files have been copied under the same
+   * keys. A delete file holds the location of its data file, so each is written again.
+   */
   public String relocate(TableFiles source, ObjectStore store) {
     TableMetadata old = source.table();
     ObjectNode json = toJson(old);
     json.remove(
         List.of("current-snapshot-id", "snapshots", "refs", "metadata-log", "snapshot-log"));
     json.put("location", store.uri(FileNames.key(old.location())));
-    return snapshot(
-        TableMetadataParser.fromJson(json),
-        staged -> {
-          AppendFiles append = staged.newAppend();
-          Stream.ofNullable(old.currentSnapshot())
-              .flatMap(snapshot -> source.manifests(snapshot).stream())
-              .flatMap(manifest -> source.dataFiles(manifest).stream())
-              .map(
-                  file ->
-                      DataFiles.builder(old.spec())
-                          .copy(file)
-                          .withPath(store.uri(FileNames.key(file.location())))
-                          .build())
-              .forEach(append::appendFile);
-          return append;
-        });
+    TableMetadata table = TableMetadataParser.fromJson(json);
+    List<ContentFile<?>> added = new ArrayList<>();
+    List<Supplier<DeleteFile>> writes = new ArrayList<>();
+    for (FileScanTask task : TableScanner.plan(source.files(), old, Expressions.alwaysTrue())) {
+      DataFile moved =
+          DataFiles.builder(old.spec())
+              .copy(task.file())
+              .withPath(store.uri(FileNames.key(task.file().location())))
+              .build();
+      added.add(moved);
+      if (!task.deletes().isEmpty()) {
+        writes.add(() -> deletes.write(table, names, moved, deletes.of(task)));
+      }
+    }
+    added.addAll(together(writes));
+    return change(table, List.of(), added);
   }
 
   private static ObjectNode toJson(TableMetadata table) {
@@ -246,9 +286,10 @@ public final class TableEditor {
       return names.manifest(current, name);
     }
 
+    /** Iceberg asks it to name a file for deletion vectors, even though there are none. */
     @Override
     public LocationProvider locationProvider() {
-      throw new UnsupportedOperationException("data files are named by the sink");
+      return LocationProviders.locationsFor(current.location(), Map.of());
     }
   }
 }

@@ -5,7 +5,8 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.util.List;
-import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
@@ -22,8 +23,12 @@ public record TableFiles(MetadataFiles files, TableMetadata table) {
     }
   }
 
-  public List<DataFile> dataFiles(ManifestFile manifest) {
-    try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, files, table.specsById())) {
+  /** The data files or the delete files that a manifest lists. */
+  public List<ContentFile<?>> contents(ManifestFile manifest) {
+    try (ManifestReader<? extends ContentFile<?>> reader =
+        manifest.content() == ManifestContent.DATA
+            ? ManifestFiles.read(manifest, files, table.specsById())
+            : ManifestFiles.readDeleteManifest(manifest, files, table.specsById())) {
       return Lists.newArrayList(reader);
     } catch (IOException | RuntimeException e) {
       throw failure(manifest.path(), e);

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
@@ -52,9 +55,15 @@ public final class TableScanner implements Scanner {
   private final MetadataFiles metadata;
   private final SnapshotFiles snapshots;
   private final ParquetFiles parquet;
+  private final PositionDeletes positions;
   private final Estimator estimator;
 
-  public TableScanner(MetadataFiles metadata, ParquetFiles parquet, Estimator estimator) {
+  public TableScanner(
+      MetadataFiles metadata,
+      ParquetFiles parquet,
+      PositionDeletes positions,
+      Estimator estimator) {
+    this.positions = positions;
     this.metadata = metadata;
     this.snapshots = new SnapshotFiles(metadata);
     this.parquet = parquet;
@@ -94,13 +103,19 @@ public final class TableScanner implements Scanner {
     PartitionSpec spec = table(scan).spec();
     if (spec.isPartitioned() && Pruning.namesFiles(scan)) {
       // Their rows are about to be written again, which gives a file for each partition and reader.
+      Map<Boolean, List<FileScanTask>> chained =
+          tasks.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      task -> SmallFiles.isSmall(task.file()) && task.deletes().isEmpty()));
       for (List<DataFile> group :
-          SmallFiles.groups(spec, Lists.transform(tasks, FileScanTask::file))) {
+          SmallFiles.groups(
+              spec, Lists.transform(requireNonNull(chained.get(true)), FileScanTask::file))) {
         splits.add(
             Split.chain(
                 Lists.transform(group, data -> Split.whole(file(data), data.recordCount()))));
       }
-      tasks = tasks.stream().filter(task -> !SmallFiles.isSmall(task.file())).toList();
+      tasks = requireNonNull(chained.get(false));
     }
     TableSchema schema = TableSchema.of(table(scan));
     SplitRanges ranges =
@@ -148,7 +163,13 @@ public final class TableScanner implements Scanner {
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels)
         : new DeletingPageSource(
-            parquet, metadata, split, rowGroups, channels, (file, id) -> locate(table, file, id));
+            parquet,
+            positions,
+            metadata,
+            split,
+            rowGroups,
+            channels,
+            (file, id) -> locate(table, file, id));
   }
 
   @Override
@@ -240,7 +261,7 @@ public final class TableScanner implements Scanner {
         null);
   }
 
-  private static ScanSource.File file(ContentFile<?> file) {
+  static ScanSource.File file(ContentFile<?> file) {
     if (file.format() != FileFormat.PARQUET) {
       throw SqlException.unsupported("an Iceberg file in " + file.format() + " format");
     }

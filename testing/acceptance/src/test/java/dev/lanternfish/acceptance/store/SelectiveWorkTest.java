@@ -1,12 +1,26 @@
 package dev.lanternfish.acceptance.store;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,6 +78,131 @@ class SelectiveWorkTest {
 
     assertThat(sql.number(query)).isEqualTo(2_001);
     assertThat(scannedRows(query)).isBetween(2_001L, 300_000L);
+  }
+
+  private static void createWide(String name) throws SQLException {
+    sql.run(
+        """
+        CREATE TABLE %s WITH (partitioning = 'truncate(id, 20000)') AS
+          SELECT id, 0 AS n, md5(id::text) || md5((-id)::text) || md5(id || 'a') || md5(id || 'b') AS pad
+          FROM generate_series(0, 59999) id"""
+            .formatted(name));
+  }
+
+  /** Other tables may appear at any time, but they are small. */
+  private static List<Path> largeTables() throws IOException {
+    return MoreFiles.listFiles(cluster.dir().resolve("store/tables")).stream()
+        .filter(folder -> storedBytes(folder) > 2_000_000)
+        .toList();
+  }
+
+  private static long storedBytes(Path folder) {
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(folder))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
+  @Test
+  void aFewChangedRowsAreMarkedUntilTheTableIsVacuumed() throws Exception {
+    List<Path> others = largeTables();
+    createWide("marked");
+    Path folder = largeTables().stream().filter(not(others::contains)).findAny().orElseThrow();
+    long before = storedBytes(folder);
+
+    sql.run("UPDATE marked SET n = 1 WHERE id IN (5, 25000, 45000)");
+    sql.run("DELETE FROM marked WHERE id IN (6, 25001, 45001)");
+
+    assertThat(storedBytes(folder) - before).isLessThan(200_000);
+    String totals = "SELECT count(*), sum(n) FROM marked";
+    assertThat(sql.rows(totals)).containsExactly(List.of("59997", "3"));
+    String erased = sql.rows("SELECT md5('25001')").getFirst().getFirst();
+    String stored =
+        "SELECT count(*) FROM read_parquet(%s) WHERE pad LIKE '%s%%'"
+            .formatted(Sql.literal(folder.resolve("data/*.parquet")), erased);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              sql.run("VACUUM marked RETAIN '0 hours'");
+              assertThat(sql.number(stored)).isZero();
+            });
+    assertThat(sql.rows(totals)).containsExactly(List.of("59997", "3"));
+  }
+
+  /** Small changes mark rows and large ones rewrite files, and many statements do both. */
+  @Test
+  void randomChangesLeaveTheRowsThatAMapHas() throws SQLException {
+    createWide("t");
+    sql.run("CREATE MATERIALIZED VIEW copied AS SELECT id, n FROM t");
+    Map<Integer, Integer> model = new HashMap<>();
+    IntStream.range(0, 60_000).forEach(id -> model.put(id, 0));
+    Random random = new Random(1);
+    for (int step = 1; step <= 20; step++) {
+      int from = random.nextInt(60_000);
+      Set<Integer> ids = new TreeSet<>();
+      // Some are drawn again and again, and some are in no row.
+      random.ints(6, 0, 61).forEach(id -> ids.add(id * 1_000));
+      random.ints(6, 0, 61_000).forEach(ids::add);
+      IntStream.range(from, from + (step % 7 == 0 ? 2_500 : 0)).forEach(ids::add);
+      String change = change(random.nextInt(4), ids, step, model);
+
+      switch (step % 6) {
+        case 1 -> sql.run("SUBMIT JOB j%d AS %s".formatted(step, change));
+        case 2 -> sql.run("BEGIN; DELETE FROM t WHERE id % 9000 = 1; ROLLBACK; " + change);
+        case 3 -> sql.run(change + (step == 15 ? "; OPTIMIZE t" : ""));
+        default -> sql.run(change);
+      }
+      if (step % 6 == 1) {
+        sql.run("WAIT FOR JOB j" + step);
+      }
+
+      assertHolds("t", model, change);
+      if (step % 10 == 0) {
+        sql.run("REFRESH MATERIALIZED VIEW copied");
+        assertHolds("copied", model, change);
+      }
+    }
+    sql.run("DROP MATERIALIZED VIEW copied; ALTER TABLE t ALTER n TYPE bigint");
+    assertHolds("t", model, "a new type");
+  }
+
+  /** Makes a change in the model, and returns it as SQL. */
+  private static String change(int kind, Set<Integer> ids, int n, Map<Integer, Integer> model) {
+    String list = Joiner.on(", ").join(ids);
+    switch (kind) {
+      case 0 -> {
+        model.keySet().removeAll(ids);
+        return "DELETE FROM t WHERE id IN (%s)".formatted(list);
+      }
+      case 1 -> {
+        ids.forEach(
+            id ->
+                model.compute(
+                    id,
+                    (_, old) ->
+                        old == null ? (Integer) n : id % 2 == 0 ? null : (Integer) (old + n)));
+        return """
+            MERGE INTO t USING unnest(ARRAY[%1$s]) s (id) ON t.id = s.id
+            WHEN MATCHED AND t.id %% 2 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET n = n + %2$d
+            WHEN NOT MATCHED THEN INSERT VALUES (s.id, %2$d, '')"""
+            .formatted(list, n);
+      }
+      default -> {
+        ids.forEach(id -> model.computeIfPresent(id, (_, old) -> old + n));
+        return "UPDATE t SET n = n + %d WHERE id IN (%s)".formatted(n, list);
+      }
+    }
+  }
+
+  private static void assertHolds(String table, Map<Integer, Integer> model, String after)
+      throws SQLException {
+    long sum =
+        model.entrySet().stream()
+            .mapToLong(row -> (row.getKey() + 1L) * (row.getValue() + 1))
+            .sum();
+    assertThat(sql.rows("SELECT count(*), sum((id + 1) * (n + 1)) FROM " + table))
+        .as(after)
+        .containsExactly(List.of(Integer.toString(model.size()), Long.toString(sum)));
   }
 
   @ParameterizedTest
