@@ -48,3 +48,7 @@ shards, and the ledger waits for three workers' opinions. It stands down only if
 
 "The first 100 all fail" cannot count failures as they come: with 10 s answers and 5% of rows refused at once, hundreds come before the first value. It counts the longest stretch
 after the last value, in the order of asking, of which 97% has failed. Demanding 100% would let one 40 s straggler hide 600,000 billed cut-offs.
+
+That left a job of 50 rows, all cut off, to commit 50 NULLs. A lower count cannot apply while a job runs, since a few bad texts may simply come first. A probe costs a small job a request that
+nobody asked for, and its short answer fits any cap. So a job is judged once more at its end, from what is free: whether the question has ever had an answer. Two cut-offs convict the cap.
+Other failures take 20, so that a job of a few texts that are always refused still commits.

@@ -131,6 +131,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
       }
 
       @Override
+      public Optional<String> objection() {
+        return ledger.objection();
+      }
+
+      @Override
       public void close() {
         ledger.settle().join();
       }

@@ -18,6 +18,11 @@ public interface StatementCalls extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Once it is closed: why a job must not commit, as when none of its inputs got an answer. */
+  default Optional<String> objection() {
+    return Optional.empty();
+  }
+
   default CallStats total() {
     return bySite().values().stream().reduce(CallStats.ZERO, CallStats::plus);
   }

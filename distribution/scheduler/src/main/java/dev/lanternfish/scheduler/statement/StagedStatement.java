@@ -204,6 +204,7 @@ final class StagedStatement implements Execution {
     }
     failures.checkAtEnd(tally());
     close();
+    statement.checkAnswered();
     List<Piece> pieces = lastPieces();
     lineage.ifPresent(key -> carryOver.orElseThrow().finished(key, pieces));
     return pieces.stream().flatMap(piece -> piece.pages().stream()).iterator();

@@ -128,6 +128,13 @@ final class Statement {
     }
   }
 
+  /** Once it is closed. */
+  void checkAnswered() {
+    if (calls instanceof StatementCalls books && books.objection().orElse(null) instanceof String why) {
+      throw new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, why);
+    }
+  }
+
   Map<Integer, CallStats> callsBySite() {
     StatementCalls books = calls;
     return books == null ? Map.of() : books.bySite();

@@ -97,6 +97,7 @@ final class StreamingStatement implements Execution {
           failures.checkAtEnd(tally());
           finished = true;
           close();
+          statement.checkAnswered();
         }
       }
       return files.poll();

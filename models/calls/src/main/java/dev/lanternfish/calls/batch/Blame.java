@@ -51,6 +51,7 @@ final class Blame {
 
   private final Deque<Verdict> unheard = new ArrayDeque<>();
   private long failedRows;
+  private boolean allCutOff = true;
   private String lastFailure = "";
 
   Blame(Loop loop, Calls calls, Evidence evidence, Runnable onChange) {
@@ -188,6 +189,7 @@ final class Blame {
       }
       unheard.add(new Verdict(call, failure));
       failedRows++;
+      allCutOff &= failure.reason() == Answer.Reason.CUT_OFF;
       lastFailure = failure.message();
       onChange.run();
     }
@@ -195,6 +197,10 @@ final class Blame {
 
   String lastFailure() {
     return lastFailure;
+  }
+
+  boolean allCutOff() {
+    return allCutOff;
   }
 
   long failedRows() {

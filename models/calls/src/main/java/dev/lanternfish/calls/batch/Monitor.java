@@ -21,6 +21,14 @@ final class Monitor {
   /** Any limit for a minute has been renewed by then, so this one is of another kind. */
   private static final long THROTTLED_IS_OUTAGE = SECONDS.toNanos(60);
 
+  /** Whether an earlier statement had an answer to the question. */
+  private enum History {
+    UNKNOWN,
+    LOOKING,
+    ANSWERED,
+    NEVER_ANSWERED
+  }
+
   final Breaker breaker = new Breaker();
   private final String statement;
   private final String gateway;
@@ -30,6 +38,7 @@ final class Monitor {
   private long replies;
   private Health.Check check = Health.Check.NONE;
   private boolean awaitsValue;
+  private History history = History.UNKNOWN;
   private OptionalLong throttledSince = OptionalLong.empty();
   private String throttleDetail = "";
   private @Nullable String tooHeavy;
@@ -125,6 +134,22 @@ final class Monitor {
     }
   }
 
+  /** Says whether the site's standing is known, and starts to find out if it is not. */
+  boolean knowsStanding(Consumer<Consumer<Boolean>> findEarlierAnswers) {
+    if (answers == 0 && history == History.UNKNOWN) {
+      history = History.LOOKING;
+      findEarlierAnswers.accept(found -> history = found ? History.ANSWERED : History.NEVER_ANSWERED);
+    }
+    return answers > 0 || history != History.LOOKING;
+  }
+
+  private Health.Standing standing(Blame blame) {
+    if (answers > 0 || history != History.NEVER_ANSWERED) {
+      return Health.Standing.SOUND;
+    }
+    return blame.allCutOff() ? Health.Standing.ALWAYS_CUT_OFF : Health.Standing.NEVER_ANSWERED;
+  }
+
   boolean awaitsValue() {
     return awaitsValue;
   }
@@ -166,7 +191,7 @@ final class Monitor {
         0);
   }
 
-  Health health(long failedRows, String lastFailure, boolean waiting, long now) {
+  Health health(Blame blame, boolean waiting, long now) {
     Health.Trouble trouble = waiting ? trouble(now) : null;
     String cause = trouble == null ? null : trouble.describe();
     if (cause != null && logged == null) {
@@ -176,10 +201,11 @@ final class Monitor {
     return new Health(
         answers,
         replies,
-        failedRows,
+        blame.failedRows(),
         evidence.failedInARow(),
-        lastFailure,
+        blame.lastFailure(),
         check,
+        standing(blame),
         waiting && trouble == null ? sender.pace() : Pace.NO_CALLS,
         trouble);
   }

@@ -180,9 +180,21 @@ public final class SiteQueue {
 
   /** The ledger has spoken, or the lease has become valid. */
   public void resume() {
-    monitor.doubt(tally.isInDoubt(), found -> host.findEarlierAnswers(probePrompt(), found));
-    blame.heard(tally.failedRowsHeard());
+    monitor.doubt(tally.isInDoubt(), this::findEarlierAnswers);
+    passOnFailures();
     offer(loop.nanos());
+  }
+
+  /** A job may end with these rows, and its ledger must then know the site's standing. */
+  private void passOnFailures() {
+    if (!calls.failed.isEmpty()
+        && (!account.statement().job() || monitor.knowsStanding(this::findEarlierAnswers))) {
+      blame.heard(tally.failedRowsHeard());
+    }
+  }
+
+  private void findEarlierAnswers(Consumer<Boolean> found) {
+    host.findEarlierAnswers(probePrompt(), found);
   }
 
   /**
@@ -209,7 +221,7 @@ public final class SiteQueue {
   private Health health() {
     long now = loop.nanos();
     Health health =
-        monitor.health(blame.failedRows(), blame.lastFailure(), calls.anyWaiting(), now);
+        monitor.health(blame, calls.anyWaiting(), now);
     return closed || isFailingOver(now) ? health.retired() : health;
   }
 
@@ -357,6 +369,7 @@ public final class SiteQueue {
       if (calls.anyWaiting() && isFailingOver(now)) {
         host.failOver();
       }
+      passOnFailures();
       hedge(now);
       offer(now);
     }

@@ -18,9 +18,10 @@ public record Health(
     long failedInARow,
     String lastFailure,
     Check check,
+    Standing standing,
     Pace pace,
     @Nullable Trouble trouble) {
-  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, Pace.NO_CALLS, null);
+  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Pace.NO_CALLS, null);
 
   /** Whether it has requests queued or open, and no trouble. */
   boolean busy() {
@@ -34,7 +35,16 @@ public record Health(
 
   /** Only its counts still matter. */
   public Health retired() {
-    return new Health(answers, replies, failedRows, 0, "", Check.NONE, Pace.NO_CALLS, null);
+    return new Health(answers, replies, failedRows, 0, lastFailure, Check.NONE, standing, Pace.NO_CALLS, null);
+  }
+
+  /** What a job's failed rows say about its question. */
+  public enum Standing {
+    /** It has had an answer, now or earlier, or nothing is known against it. */
+    SOUND,
+    NEVER_ANSWERED,
+    /** Never answered, and each failure was a cut-off. */
+    ALWAYS_CUT_OFF
   }
 
   /** The test of a question whose rows all fail. One that passes counts as an answer. */

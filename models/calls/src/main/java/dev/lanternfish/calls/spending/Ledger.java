@@ -145,6 +145,15 @@ final class Ledger {
         .orElse(Pace.NO_CALLS);
   }
 
+  Optional<String> objection() {
+    return sites.values().stream()
+        .map(book -> book.shares.values())
+        .filter(shares -> shares.stream().allMatch(share -> share.stats().cacheHits() == 0))
+        .map(shares -> shares.stream().map(Reports.Site::health).toList())
+        .flatMap(healths -> SiteJudge.judgeAtEnd(healths).stream())
+        .findFirst();
+  }
+
   Optional<String> waitingFor() {
     return sites.values().stream().flatMap(book -> book.judge.waitingFor().stream()).findFirst();
   }

@@ -90,6 +90,12 @@ public final class Ledgers {
       }
     }
 
+    public Optional<String> objection() {
+      synchronized (Ledgers.this) {
+        return ledger.objection();
+      }
+    }
+
     public void runsOn(Peer node) {
       synchronized (Ledgers.this) {
         ledger.tookPart(node.name());

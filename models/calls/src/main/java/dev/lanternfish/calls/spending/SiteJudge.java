@@ -20,6 +20,9 @@ final class SiteJudge {
   /** So many failed rows with no answer among them put the question itself in doubt. */
   private static final int FAILED_ROWS_BEFORE_DOUBT = 100;
 
+  /** A job that ends with fewer may just have met a few texts that are always refused. */
+  private static final int FAILED_ROWS_OF_A_WHOLE_JOB = 20;
+
   /** A gateway that refuses nine requests in ten passes a job's test once in 40,000 times. */
   private static final int REFUSED_PROBES_OF_A_JOB = 100;
 
@@ -90,6 +93,25 @@ final class SiteJudge {
     }
     boolean worksElsewhere = now - workedAt < RECENT || live.stream().anyMatch(Health::busy);
     return !worksElsewhere && isRefusedForAll(trouble, workers, stuck) ? trouble.cause() : null;
+  }
+
+  /**
+   * Why a job that has ended must not commit: its question has never had an answer. Cut-offs speak
+   * against the cap and not against the texts, so two are enough.
+   */
+  static Optional<String> judgeAtEnd(List<Health> all) {
+    List<Health> failing = all.stream().filter(owner -> owner.failedRows() > 0).toList();
+    long failed = failing.stream().mapToLong(Health::failedRows).sum();
+    boolean cutOff =
+        failing.stream().allMatch(owner -> owner.standing() == Health.Standing.ALWAYS_CUT_OFF);
+    if (failed < (cutOff ? 2 : FAILED_ROWS_OF_A_WHOLE_JOB)
+        || all.stream().anyMatch(owner -> owner.answers() > 0)
+        || failing.stream().anyMatch(owner -> owner.standing() == Health.Standing.SOUND)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "all %d inputs failed, so the model or the question is at fault: %s"
+            .formatted(failed, failing.getFirst().lastFailure()));
   }
 
   boolean isInDoubt() {

@@ -37,6 +37,32 @@ class NullAnswersTest {
   }
 
   @Test
+  void aSmallJobWithNoAnswerAtAllFailsUnlessItsQuestionHasWorked() throws Exception {
+    sql.run("CREATE MODEL fresh WITH (gateway = 'main')");
+
+    assertThatThrownBy(() -> runJob("cut", "CUTOFFROW", 5))
+        .hasMessageContainingAll("all 5 inputs failed", "raise the model's max_output_tokens");
+    sql.run("RESUME JOB cut");
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB cut"))
+        .hasMessageContaining("all 5 inputs failed");
+    assertThatThrownBy(() -> runJob("refused", "REFUSEDROW", 50))
+        .hasMessageContaining("all 50 inputs failed");
+    assertThat(runJob("few", "REFUSEDROW", 5)).isZero();
+    assertThat(runJob("good", "fine", 50)).isEqualTo(50);
+    assertThat(runJob("retry", "CUTOFFROW", 50)).isZero();
+  }
+
+  private long runJob(String name, String text, int rows) throws Exception {
+    sql.run(
+        """
+        SUBMIT JOB %1$s AS CREATE TABLE %1$s AS
+        SELECT ai_summarize('%2$s ' || id, model => 'fresh') AS s FROM generate_series(1, %3$d) id"""
+            .formatted(name, text, rows));
+    sql.run("WAIT FOR JOB " + name);
+    return (long) sql.number("SELECT count(s) FROM " + name);
+  }
+
+  @Test
   void aFreeModelIsCalledUnderACostLimitAndAnUnpricedOneIsNot() throws Exception {
     sql.run(
         """
