@@ -130,7 +130,8 @@ final class Statement {
 
   /** Once it is closed. */
   void checkAnswered() {
-    if (calls instanceof StatementCalls books && books.objection().orElse(null) instanceof String why) {
+    if (calls instanceof StatementCalls books
+        && books.objection().orElse(null) instanceof String why) {
       throw new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, why);
     }
   }

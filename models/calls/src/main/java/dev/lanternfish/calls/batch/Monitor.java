@@ -138,7 +138,8 @@ final class Monitor {
   boolean knowsStanding(Consumer<Consumer<Boolean>> findEarlierAnswers) {
     if (answers == 0 && history == History.UNKNOWN) {
       history = History.LOOKING;
-      findEarlierAnswers.accept(found -> history = found ? History.ANSWERED : History.NEVER_ANSWERED);
+      findEarlierAnswers.accept(
+          found -> history = found ? History.ANSWERED : History.NEVER_ANSWERED);
     }
     return answers > 0 || history != History.LOOKING;
   }

@@ -33,6 +33,8 @@ public final class RemoteModel {
     /** Reported prompt tokens over nominal ones. */
     double density = 1;
 
+    double outputPerRow = Double.NaN;
+
     private double logNanos;
 
     void took(long nanos) {

@@ -220,8 +220,7 @@ public final class SiteQueue {
 
   private Health health() {
     long now = loop.nanos();
-    Health health =
-        monitor.health(blame, calls.anyWaiting(), now);
+    Health health = monitor.health(blame, calls.anyWaiting(), now);
     return closed || isFailingOver(now) ? health.retired() : health;
   }
 

@@ -26,6 +26,9 @@ final class TokenUse {
   private static final int STEPS = 128;
   private static final int SPARE_TOKENS = 4;
 
+  /** A request that is abandoned before any answer has been seen still costs something. */
+  private static final int CAPS_PER_UNKNOWN_ANSWER = 8;
+
   private final Model model;
   private final RemoteModel.Habits habits;
   private final int[] answersByStep = new int[STEPS];
@@ -40,6 +43,7 @@ final class TokenUse {
     this.model = model;
     this.habits = habits;
     density = habits.density;
+    outputPerRow = habits.outputPerRow;
     Quota quota = model.gateway().quota();
     // Asking again after a cut-off would bias samples towards short answers.
     mayLearnCap =
@@ -54,7 +58,10 @@ final class TokenUse {
     long most = prompt.mostInputTokens(rows, textBytes);
     long likely = Math.min(most, (long) Math.ceil(nominal * density));
     int cap = prompt.fullCap(rows, textBytes);
-    long output = Math.min(cap, Math.round(outputPerRow * rows));
+    long output =
+        Double.isNaN(outputPerRow)
+            ? cap / CAPS_PER_UNKNOWN_ANSWER
+            : Math.min(cap, Math.round(outputPerRow * rows));
     Load full = new Load(nominal, likely, most, output, cap);
     if (!mayCut || capShare == 1 || !full.isBoundByTokens(model.gateway().quota())) {
       return full;
@@ -66,7 +73,9 @@ final class TokenUse {
   /** A reply that a learned cap cut off is left out: the one that follows tells its length. */
   void observe(Load load, int rows, int fullCap, Usage usage) {
     double weight = Math.max(NEWEST, 1.0 / ++samples);
-    outputPerRow += ((double) usage.outputTokens() / rows - outputPerRow) * weight;
+    double output = (double) usage.outputTokens() / rows;
+    outputPerRow = samples == 1 ? output : outputPerRow + (output - outputPerRow) * weight;
+    habits.outputPerRow = outputPerRow;
     if (!usage.reported()) {
       return;
     }

@@ -21,7 +21,8 @@ public record Health(
     Standing standing,
     Pace pace,
     @Nullable Trouble trouble) {
-  public static final Health IDLE = new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Pace.NO_CALLS, null);
+  public static final Health IDLE =
+      new Health(0, 0, 0, 0, "", Check.NONE, Standing.SOUND, Pace.NO_CALLS, null);
 
   /** Whether it has requests queued or open, and no trouble. */
   boolean busy() {
@@ -35,7 +36,8 @@ public record Health(
 
   /** Only its counts still matter. */
   public Health retired() {
-    return new Health(answers, replies, failedRows, 0, lastFailure, Check.NONE, standing, Pace.NO_CALLS, null);
+    return new Health(
+        answers, replies, failedRows, 0, lastFailure, Check.NONE, standing, Pace.NO_CALLS, null);
   }
 
   /** What a job's failed rows say about its question. */

@@ -82,7 +82,10 @@ class LedgerTest {
   @Test
   void anOwnersTroubleIsForgottenOnceItFallsSilent() {
     var outage = new Health.Trouble(Health.Kind.OUTAGE, "main", "no route", 0);
-    hear(1, new Health(0, 0, 0, 0, "", Health.Check.NONE, Health.Standing.SOUND, Pace.NO_CALLS, outage), 0);
+    hear(
+        1,
+        new Health(0, 0, 0, 0, "", Health.Check.NONE, Health.Standing.SOUND, Pace.NO_CALLS, outage),
+        0);
     hear(2, Health.IDLE, 2);
     assertThat(ledger.waitingFor()).hasValue(outage.describe());
 
