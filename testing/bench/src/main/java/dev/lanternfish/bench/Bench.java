@@ -1,5 +1,7 @@
 package dev.lanternfish.bench;
 
+import dev.lanternfish.bench.job.PipelineBench;
+
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Command;
       ProxyBench.class,
       WholeTableBench.class,
       NightBench.class,
+PipelineBench.class,
       EmbeddingsBench.class,
       StorageBench.class,
       AnalystsBench.class,
