@@ -1,5 +1,7 @@
 package dev.lanternfish.planner;
 
+import com.google.common.collect.Sets;
+
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Fragment;
@@ -49,6 +51,8 @@ final class ProxySites {
 
   List<ProxySite> find(Rel rel, Set<Integer> limited) {
     Map<Integer, ProxySite> found = new LinkedHashMap<>();
+Set<Rel> readWhole = Sets.newIdentityHashSet();
+collectReadWhole(rel, false, readWhole);
     for (Rel node : SharedQueries.nodes(rel)) {
       if (!(node instanceof Rel.Calls calls)) {
         continue;
@@ -62,7 +66,7 @@ final class ProxySites {
           String obstacle =
               found.containsKey(site.id())
                   ? "the call is made for more than one set of rows"
-                  : obstacle(calls, step, call, limited.contains(site.id()));
+                  : obstacle(calls, step, call, limited.contains(site.id()) && !readWhole.contains(calls));
           found.put(
               site.id(),
               obstacle == null
@@ -74,7 +78,16 @@ final class ProxySites {
     return List.copyOf(found.values());
   }
 
-  /** The same plan, with a stored proxy's key for each site that is given one. */
+  /** An aggregate or a sort reads all its input, however few of its rows are wanted. */
+private static void collectReadWhole(Rel node, boolean isReadWhole, Set<Rel> found) {
+if (isReadWhole) {
+found.add(node);
+}
+boolean inputs = node instanceof Rel.Aggregate || node instanceof Rel.Sort || (isReadWhole && !(node instanceof Rel.Limit));
+Rels.inputs(node).forEach(input -> collectReadWhole(input, inputs, found));
+}
+
+/** The same plan, with a stored proxy's key for each site that is given one. */
   static Rel assign(Rel rel, Map<Integer, String> proxies) {
     return assignHere(SharedQueries.rewrite(rel, shared -> assignHere(shared, proxies)), proxies);
   }
