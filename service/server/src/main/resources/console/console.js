@@ -1,7 +1,7 @@
 // Signs in, and keeps the overview fresh.
 
 import { call, forgetUser } from "./api.js";
-import { element, find, megabytes, number, records, show, sleep, table, usageColumns } from "./elements.js";
+import { element, find, megabytes, number, proxyColumn, records, show, sleep, table, usageColumns } from "./elements.js";
 import { gatewaySections } from "./gateways.js";
 import { showStatus, startQueryBox } from "./query.js";
 import { historyTables, scheduleTable, workTable } from "./work.js";
@@ -34,7 +34,8 @@ function draw(view) {
   for (const kind of Object.keys(listed)) show(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
   show("#schedules", scheduleTable(view.schedules, act));
   find("#schedules").parentNode.hidden = view.schedules.rows.length === 0;
-  show("#spend", table(records(view.spend), [["User", (row) => row.user_name], ["Model", (row) => row.model], ...usageColumns], "Nothing spent."));
+  const spend = records(view.spend);
+  show("#spend", table(spend, [["User", (row) => row.user_name], ["Model", (row) => row.model], ...proxyColumn(spend), ...usageColumns], "Nothing spent."));
   const state = (row) => element("span", { className: row.state }, row.state);
   const load = [number("Calls in flight", "calls_in_flight"), number("Buffered", "buffered_bytes", megabytes), number("Heap", "heap_used_bytes", megabytes)];
   const missing = view.missingNodes.map((node) => element("p", { className: node.state }, `${node.name}: ${node.state} at ${time(node.sinceEpochMillis)}`));

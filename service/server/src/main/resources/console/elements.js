@@ -18,6 +18,9 @@ export const records = ({ columns, rows }) => rows.map((row) => Object.fromEntri
 export const number = (title, name, format = count) => [title, (row) => format(row[name] ?? 0), "number"];
 export const usageColumns = [number("Calls", "calls"), number("Tokens in", "input_tokens"), number("Tokens out", "output_tokens"), number("Cost", "cost", money)];
 
+/** A column for the rows that a proxy answered, if it answered any. */
+export const proxyColumn = (rows) => (rows.some((row) => row.proxy_answers > 0) ? [number("By proxy", "proxy_answers")] : []);
+
 export function duration(seconds) {
   if (seconds < 90) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
   return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;

@@ -1,7 +1,7 @@
 // The tables of jobs, schedules and statements, with their details and the way to cancel them.
 
 import { call } from "./api.js";
-import { count, duration, element, find, money, note, number, records, show, table, usageColumns } from "./elements.js";
+import { count, duration, element, find, money, note, number, proxyColumn, records, show, table, usageColumns } from "./elements.js";
 
 const isLive = (row) => row.ended === null;
 const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
@@ -29,22 +29,31 @@ async function cancel(row) {
   if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql)) await call(`cancel-${what}`, { id });
 }
 
+function proxyNote(site) {
+  if (site.proxy_fallback) return [note(`Site ${site.site} asked about every row, since ${site.proxy_fallback}.`)];
+  if (!site.proxy_id) return [];
+  const audit = site.audited_rows === null ? "" : ` It differed from the model on ${count(site.audit_errors)} of ${count(site.audited_rows)} audited rows.`;
+  return [note(`At site ${site.site}, a proxy answered ${count(site.proxy_answers)} rows without a call.${audit}`)];
+}
+
 async function showDetails(id) {
   const found = await call("details", { id });
   const [statement] = records(found.statement);
   if (!statement) throw new Error("That statement is no longer kept.");
+  const sites = records(found.sites);
   const part = (title, text) => (text ? [element("h3", {}, title), element("pre", {}, text)] : []);
   const site = [["Site", (row) => row.site], ["Function", (row) => row.function], ["Model", (row) => row.model]];
   show(
     "#details div",
     element("h2", {}, statement.job ? `Job ${statement.job}` : `Statement ${id}`),
     note(`${count(statement.calls)} model calls, cost ${money(statement.cost)}`),
+    ...sites.flatMap(proxyNote),
     ...part("SQL", statement.sql),
     ...part("Error", statement.error),
     ...part("Why rows failed", statement.failure_reasons),
     ...part("Plan", statement.plan),
     element("h3", {}, statement.job ? "Calls by call site, in its latest run alone" : "Calls by call site"),
-    table(records(found.sites), [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...usageColumns], "None to show."),
+    table(sites, [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...proxyColumn(sites), ...usageColumns], "None to show."),
   );
   find("#details").showModal();
 }
@@ -114,6 +123,7 @@ export function workTable(kind, result, act, showMore) {
     number("Rows", "rows"),
     number("Failed", "failed_rows"),
     number("Calls", "calls"),
+    ...proxyColumn(rows),
     number("Cost", "cost", money),
     ["", actions],
   ];

@@ -1,7 +1,6 @@
 package dev.lanternfish.planner;
 
 import com.google.common.collect.Sets;
-
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Fragment;
@@ -51,8 +50,8 @@ final class ProxySites {
 
   List<ProxySite> find(Rel rel, Set<Integer> limited) {
     Map<Integer, ProxySite> found = new LinkedHashMap<>();
-Set<Rel> readWhole = Sets.newIdentityHashSet();
-collectReadWhole(rel, false, readWhole);
+    Set<Rel> readWhole = Sets.newIdentityHashSet();
+    collectReadWhole(rel, false, readWhole);
     for (Rel node : SharedQueries.nodes(rel)) {
       if (!(node instanceof Rel.Calls calls)) {
         continue;
@@ -66,7 +65,8 @@ collectReadWhole(rel, false, readWhole);
           String obstacle =
               found.containsKey(site.id())
                   ? "the call is made for more than one set of rows"
-                  : obstacle(calls, step, call, limited.contains(site.id()) && !readWhole.contains(calls));
+                  : obstacle(
+                      calls, step, call, limited.contains(site.id()) && !readWhole.contains(calls));
           found.put(
               site.id(),
               obstacle == null
@@ -79,15 +79,18 @@ collectReadWhole(rel, false, readWhole);
   }
 
   /** An aggregate or a sort reads all its input, however few of its rows are wanted. */
-private static void collectReadWhole(Rel node, boolean isReadWhole, Set<Rel> found) {
-if (isReadWhole) {
-found.add(node);
-}
-boolean inputs = node instanceof Rel.Aggregate || node instanceof Rel.Sort || (isReadWhole && !(node instanceof Rel.Limit));
-Rels.inputs(node).forEach(input -> collectReadWhole(input, inputs, found));
-}
+  private static void collectReadWhole(Rel node, boolean isReadWhole, Set<Rel> found) {
+    if (isReadWhole) {
+      found.add(node);
+    }
+    boolean inputs =
+        node instanceof Rel.Aggregate
+            || node instanceof Rel.Sort
+            || (isReadWhole && !(node instanceof Rel.Limit));
+    Rels.inputs(node).forEach(input -> collectReadWhole(input, inputs, found));
+  }
 
-/** The same plan, with a stored proxy's key for each site that is given one. */
+  /** The same plan, with a stored proxy's key for each site that is given one. */
   static Rel assign(Rel rel, Map<Integer, String> proxies) {
     return assignHere(SharedQueries.rewrite(rel, shared -> assignHere(shared, proxies)), proxies);
   }

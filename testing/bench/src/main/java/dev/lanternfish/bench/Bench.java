@@ -1,13 +1,12 @@
 package dev.lanternfish.bench;
 
-import dev.lanternfish.bench.job.PipelineBench;
-
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.faults.FaultsBench;
 import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.JobBench;
 import dev.lanternfish.bench.job.NightBench;
+import dev.lanternfish.bench.job.PipelineBench;
 import dev.lanternfish.bench.job.ProxyBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.WaitingBench;
@@ -32,7 +31,7 @@ import picocli.CommandLine.Command;
       ProxyBench.class,
       WholeTableBench.class,
       NightBench.class,
-PipelineBench.class,
+      PipelineBench.class,
       EmbeddingsBench.class,
       StorageBench.class,
       AnalystsBench.class,

@@ -59,6 +59,8 @@ public record CallStats(
         cacheHits - other.cacheHits,
         inputTokens - other.inputTokens,
         outputTokens - other.outputTokens,
-        cost - other.cost);
+        cost - other.cost,
+        0,
+        proxyAnswers - other.proxyAnswers);
   }
 }

@@ -96,6 +96,7 @@ public final class BuiltInTable<T> {
         .bigint("hedges", item -> stats.apply(item).hedges())
         .bigint("shared_calls", item -> stats.apply(item).sharedCalls())
         .bigint("cache_hits", item -> stats.apply(item).cacheHits())
+        .bigint("proxy_answers", item -> stats.apply(item).proxyAnswers())
         .bigint("input_tokens", item -> stats.apply(item).inputTokens())
         .bigint("output_tokens", item -> stats.apply(item).outputTokens())
         .number("cost", item -> stats.apply(item).cost());

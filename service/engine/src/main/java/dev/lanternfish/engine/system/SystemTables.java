@@ -165,7 +165,6 @@ final class SystemTables {
         .text("model", site -> site.usage().model())
         .calls(site -> site.usage().stats())
         .text("proxy_id", site -> site.usage().proxy().id())
-        .bigint("proxy_answers", site -> site.usage().stats().proxyAnswers())
         .integer("audited_rows", site -> site.usage().proxy().auditedRows())
         .integer("audit_errors", site -> site.usage().proxy().auditErrors())
         .text("proxy_fallback", site -> site.usage().proxy().fallback())

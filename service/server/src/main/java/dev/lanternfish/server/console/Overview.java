@@ -12,7 +12,7 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
       """
       SELECT name, name IN (SELECT name FROM system.schedules) AS scheduled, query_id, user_name, state, waiting_for,
         left(sql, 300) AS sql, progress, seconds_left,
-             CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, cost,
+             CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, proxy_answers, cost,
              extract(epoch FROM submitted_at) AS started, extract(epoch FROM ended_at) AS ended,
              extract(epoch FROM coalesce(ended_at, now()) - submitted_at) AS seconds, total
       FROM (SELECT *, row_number() OVER (ORDER BY ended_at DESC NULLS LAST) AS place, count(*) OVER () AS total
@@ -22,7 +22,7 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
   private static final String STATEMENTS =
       """
       SELECT query_id, user_name, state, left(sql, 300) AS sql, progress,
-             CASE WHEN ended_at IS NULL THEN greatest(rows, rows_done) ELSE rows END AS rows, failed_rows, calls, cost,
+             CASE WHEN ended_at IS NULL THEN greatest(rows, rows_done) ELSE rows END AS rows, failed_rows, calls, proxy_answers, cost,
              extract(epoch FROM started_at) AS started, extract(epoch FROM ended_at) AS ended,
              extract(epoch FROM coalesce(ended_at, now()) - started_at) AS seconds, total
       FROM (SELECT *, row_number() OVER (ORDER BY ended_at DESC NULLS LAST) AS place, count(*) OVER () AS total

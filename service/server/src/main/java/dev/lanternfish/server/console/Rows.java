@@ -24,6 +24,9 @@ record Rows(List<String> columns, List<List<@Nullable String>> rows, List<String
               used.cacheHits(),
               used.cost()));
     }
+    if (used.proxyAnswers() > 0) {
+      messages.add(String.format(Locale.ROOT, "%,d rows answered by a proxy", used.proxyAnswers()));
+    }
     return new Rows(result.columns().stream().map(Column::name).toList(), result.rows(), messages);
   }
 }

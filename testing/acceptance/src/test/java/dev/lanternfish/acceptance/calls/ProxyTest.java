@@ -249,7 +249,10 @@ class ProxyTest {
   void explainSaysWhyEveryRowMustBeAskedAbout() throws Exception {
     String query = "SELECT " + LABEL + " FROM tickets ";
     assertThat(explain(query + "LIMIT 5")).contains("a LIMIT");
-assertThat(explain("SELECT " + LABEL + ", count(*) FROM tickets GROUP BY 1 ORDER BY 2 DESC LIMIT 2")).contains("a proxy will be learned");
+    assertThat(
+            explain(
+                "SELECT " + LABEL + ", count(*) FROM tickets GROUP BY 1 ORDER BY 2 DESC LIMIT 2"))
+        .contains("a proxy will be learned");
     assertThat(explain(query + "WHERE id < 500")).contains("fewer than 10,000 rows");
     assertThat(explain(query + "WHERE ai_filter(body, 'late?')")).contains("another model call");
     assertThat(explain(query + "WHERE random() < 0.9")).contains("may differ");

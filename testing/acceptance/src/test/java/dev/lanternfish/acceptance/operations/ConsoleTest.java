@@ -132,6 +132,30 @@ class ConsoleTest {
   }
 
   @Test
+  void anAnalystSeesWhatAProxySaved() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      cluster.gateway().configure(Map.of("difficulty", 0.01));
+      sql.run("ALTER GATEWAY main SET (requests_per_second = 5000)");
+      try {
+        signIn("ana", "her-password");
+        runFor(
+            "SELECT count(ai_classify(left(body, 150), ARRAY['a', 'b'], agreement => 0.9)) FROM tickets WHERE id < 15000",
+            "rows answered by a proxy");
+      } finally {
+        sql.run("ALTER GATEWAY main SET (requests_per_second = 200)");
+        cluster.gateway().configure(Map.of("difficulty", 0));
+      }
+    }
+    eventually(
+        () -> assertThat(text("#statements tr:nth-child(2)")).contains("ai_classify", "finished"));
+    eventually(() -> assertThat(text("#spend")).contains("By proxy"));
+    eventually(() -> assertThat(text("#statements")).contains("By proxy"));
+    click("#statements", "Details");
+    eventually(
+        () -> assertThat(text("#details")).containsPattern("a proxy answered [1-9][\\d,]+ rows"));
+  }
+
+  @Test
   void aLostNodeIsShownUntilItIsBack() throws Exception {
     cluster.nodes().nodes().getLast().kill();
     signIn("ana", "her-password");

@@ -1,25 +1,26 @@
 package dev.lanternfish.bench.job;
 
-import java.nio.file.Path;
-import dev.lanternfish.fakemodel.Answers;
-import java.sql.SQLException;
-import picocli.CommandLine.Option;
-import java.util.concurrent.Callable;
-import dev.lanternfish.fakemodel.FakeModelClient;
-import dev.lanternfish.cli.local.ScratchCluster;
-import dev.lanternfish.cli.demo.OvernightJob;
-import java.io.IOException;
-import dev.lanternfish.cli.local.FakeModelProcess;
-import picocli.CommandLine.Command;
-
-import dev.lanternfish.cli.demo.Sql;
 import static com.google.common.base.Preconditions.checkState;
+
+import dev.lanternfish.cli.demo.OvernightJob;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.FakeModelProcess;
+import dev.lanternfish.cli.local.ScratchCluster;
+import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.FakeModelClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** The statements around a nightly job, each timed through JDBC and then checked. */
 @Command(name = "pipeline", description = "Time a view's refresh, and the statements around it.")
 public final class PipelineBench implements Callable<Integer> {
   private static final int TEXTS = 20_000;
   private static final int NEW_TEXTS = TEXTS / 1000;
-private static final String TICKETS =
+  private static final String TICKETS =
       "SELECT id, id %% 1000 AS account, 'ticket ' || %s AS body FROM generate_series(%d::bigint, %d) AS id";
 
   @Option(names = "--rows", description = "Tickets in the table, with 20,000 distinct texts.")
@@ -33,11 +34,13 @@ private static final String TICKETS =
     try (var scratch = new ScratchCluster();
         var gateway = FakeModelProcess.start("--tail-share", "0", "--quota", "15000");
         var sql = new Sql(scratch.start(workers, 1).connect(0))) {
-      OvernightJob.defineModel(sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
-      sql.run("CREATE TABLE accounts AS SELECT id, 'plan ' || id % 3 AS plan FROM generate_series(0, 999) AS id");
+      OvernightJob.defineModel(
+          sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
+      sql.run(
+          "CREATE TABLE accounts AS SELECT id, 'plan ' || id % 3 AS plan FROM generate_series(0, 999) AS id");
       sql.run("CREATE TABLE tickets AS " + TICKETS.formatted("id % " + TEXTS, 1, rows));
       sql.run("SET model_hedging = 'off'");
-var steps = new Steps(sql, gateway.client());
+      var steps = new Steps(sql, gateway.client());
       refresh(steps);
       prompts(steps);
       changes(steps);
@@ -48,30 +51,42 @@ var steps = new Steps(sql, gateway.client());
 
   private void refresh(Steps steps) throws SQLException {
     long added = rows / 1000;
-    
+
     steps.sql.run("CREATE FUNCTION gist(t text) RETURNS text RETURN ai_summarize(t)");
-    double first = steps.time("create view", "CREATE MATERIALIZED VIEW digest AS SELECT t.id, a.plan, gist(body) FROM tickets t JOIN accounts a ON a.id = t.account");
+    double first =
+        steps.time(
+            "create view",
+            "CREATE MATERIALIZED VIEW digest AS SELECT t.id, a.plan, gist(body) FROM tickets t JOIN accounts a ON a.id = t.account");
     add(steps, added, "id % " + TEXTS);
-double second = steps.time("refresh, 0.1% more", "REFRESH MATERIALIZED VIEW digest");
-checkState(steps.gateway.stats().arrivals == 0, "the refresh paid for old texts");
-add(steps, added, "'new ' || id % " + NEW_TEXTS);
-steps.time("refresh, with new texts", "REFRESH MATERIALIZED VIEW digest");
-checkState(steps.gateway.stats().arrivals == NEW_TEXTS, "the refresh paid for old texts");
+    double second = steps.time("refresh, 0.1% more", "REFRESH MATERIALIZED VIEW digest");
+    checkState(steps.gateway.stats().arrivals == 0, "the refresh paid for old texts");
+    add(steps, added, "'new ' || id % " + NEW_TEXTS);
+    steps.time("refresh, with new texts", "REFRESH MATERIALIZED VIEW digest");
+    checkState(steps.gateway.stats().arrivals == NEW_TEXTS, "the refresh paid for old texts");
     steps.check("SELECT count(gist) FROM digest", rows);
-    steps.check("SELECT count(*) FROM digest WHERE id = 7 AND gist = '%s'".formatted(Answers.to("ticket 7").text()), 1);
+    steps.check(
+        "SELECT count(*) FROM digest WHERE id = 7 AND gist = '%s'"
+            .formatted(Answers.to("ticket 7").text()),
+        1);
     System.out.printf("the refresh took %.2f%% of the first run%n", 100 * second / first);
     steps.time("refresh, no change", "REFRESH MATERIALIZED VIEW digest");
-    steps.timeCount("provenance", "SELECT count(DISTINCT query_id) FROM system.provenance WHERE rows = " + rows + " AND prompt LIKE 'ai_summarize%'", 2);
+    steps.timeCount(
+        "provenance",
+        "SELECT count(DISTINCT query_id) FROM system.provenance WHERE rows = "
+            + rows
+            + " AND prompt LIKE 'ai_summarize%'",
+        2);
     steps.timeCount("history", "SELECT count(*) FROM system.query_history", 4);
   }
 
   private void add(Steps steps, long count, String text) throws SQLException {
-steps.sql.run("INSERT INTO tickets " + TICKETS.formatted(text, rows + 1, rows + count));
-rows += count;
-}
+    steps.sql.run("INSERT INTO tickets " + TICKETS.formatted(text, rows + 1, rows + count));
+    rows += count;
+  }
 
-private void prompts(Steps steps) throws SQLException {
-    String sample = "tickets TABLESAMPLE BERNOULLI (%s) REPEATABLE (1)".formatted(100.0 * 1000 / rows);
+  private void prompts(Steps steps) throws SQLException {
+    String sample =
+        "tickets TABLESAMPLE BERNOULLI (%s) REPEATABLE (1)".formatted(100.0 * 1000 / rows);
     long size = (long) steps.sql.number("SELECT count(*) FROM " + sample);
     steps.timeCount("sample of 1,000", "SELECT count(*) FROM " + sample, size);
     steps.timeCount("function on it", "SELECT count(gist(body)) FROM " + sample, size);
@@ -84,19 +99,29 @@ private void prompts(Steps steps) throws SQLException {
     String before = steps.sql.rows("SELECT clock_timestamp()").getFirst().getFirst();
     long deleted = (long) steps.sql.number("SELECT count(*) FROM tickets WHERE account = 7");
     steps.time("DELETE 0.1% RETURNING", "DELETE FROM tickets WHERE account = 7 RETURNING id");
-    steps.time("undo it AS OF", "INSERT INTO tickets SELECT * FROM tickets FOR SYSTEM_TIME AS OF '%s' WHERE account = 7".formatted(before));
+    steps.time(
+        "undo it AS OF",
+        "INSERT INTO tickets SELECT * FROM tickets FOR SYSTEM_TIME AS OF '%s' WHERE account = 7"
+            .formatted(before));
     steps.check("SELECT count(*) FROM tickets WHERE account = 7", deleted);
     steps.time("VACUUM RETAIN", "VACUUM tickets RETAIN '0 hours'");
     steps.time("CREATE LIKE", "CREATE TABLE mirror (LIKE tickets)");
-    steps.sql.run("INSERT INTO mirror SELECT id + %d, account, body FROM tickets".formatted(rows / 1000));
-    steps.time("MERGE BY SOURCE", """
+    steps.sql.run(
+        "INSERT INTO mirror SELECT id + %d, account, body FROM tickets".formatted(rows / 1000));
+    steps.time(
+        "MERGE BY SOURCE",
+        """
         MERGE INTO mirror m USING tickets t ON m.id = t.id
         WHEN NOT MATCHED THEN INSERT VALUES (t.id, t.account, t.body) WHEN NOT MATCHED BY SOURCE THEN DELETE""");
     steps.check("SELECT count(*) FROM mirror WHERE id <= " + rows, rows);
     steps.check("SELECT count(*) FROM mirror", rows);
     long depth = rows / 1000;
-    steps.sql.run("CREATE TABLE replies AS SELECT id, id - 1 AS parent FROM tickets WHERE id <= " + depth);
-    steps.timeCount("recursion, rows / 1,000 deep", "WITH RECURSIVE thread (id) AS (SELECT 0::bigint UNION ALL SELECT r.id FROM replies r JOIN thread t ON r.parent = t.id) SELECT max(id) FROM thread", depth);
+    steps.sql.run(
+        "CREATE TABLE replies AS SELECT id, id - 1 AS parent FROM tickets WHERE id <= " + depth);
+    steps.timeCount(
+        "recursion, rows / 1,000 deep",
+        "WITH RECURSIVE thread (id) AS (SELECT 0::bigint UNION ALL SELECT r.id FROM replies r JOIN thread t ON r.parent = t.id) SELECT max(id) FROM thread",
+        depth);
   }
 
   private void files(Steps steps, Path dir) throws SQLException {
@@ -105,9 +130,13 @@ private void prompts(Steps steps) throws SQLException {
     steps.check("SELECT count(*) FROM read_parquet(%s)".formatted(parquet), rows);
     String csv = Sql.literal(dir.resolve("out.csv"));
     long lines = rows / 10;
-    steps.sql.run("COPY (SELECT id, CASE WHEN id %% 100 = 0 THEN 'bad' ELSE account::text END, body FROM tickets WHERE id <= %d) TO %s (FORMAT csv)".formatted(lines, csv));
+    steps.sql.run(
+        "COPY (SELECT id, CASE WHEN id %% 100 = 0 THEN 'bad' ELSE account::text END, body FROM tickets WHERE id <= %d) TO %s (FORMAT csv)"
+            .formatted(lines, csv));
     steps.sql.run("TRUNCATE mirror");
-    steps.time("COPY a tenth, 1% rejected", "COPY mirror FROM %s (FORMAT csv, ON_ERROR ignore)".formatted(csv));
+    steps.time(
+        "COPY a tenth, 1% rejected",
+        "COPY mirror FROM %s (FORMAT csv, ON_ERROR ignore)".formatted(csv));
     steps.check("SELECT count(*) FROM mirror", lines - lines / 100);
   }
 
