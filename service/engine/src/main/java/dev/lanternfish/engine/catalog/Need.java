@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.catalog;
 
+import java.util.Collection;
+import java.util.Optional;
+import java.util.List;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -36,10 +39,48 @@ public sealed interface Need {
   record Sharing() implements Need {
     @Override
     public void check(Draft catalog, Principal user) {
-      if (ClusterSetting.USERS_MAY_SHARE.get(catalog).equals("off")) {
+      if (!mayShare(catalog, user)) {
         user.requireAdministrator("share data, while users_may_share is off");
       }
     }
+  }
+
+  /** To fill a table from others. One who may not share must not widen who can read the rows. */
+  record Copy(RelationEntry target, List<Need> reads) implements Need {
+    /** Empty if the statement, which has these needs, reads nothing. */
+    public static Optional<Need> into(RelationEntry target, Collection<Need> needs) {
+      List<Need> reads =
+          needs.stream()
+              .filter(need -> need instanceof InView || (need instanceof OnRelation on && on.privilege() == Privilege.SELECT))
+              .toList();
+      return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));
+    }
+
+    @Override
+    public void check(Draft catalog, Principal user) {
+      if (mayShare(catalog, user)) {
+        return;
+      }
+      DroppedRelation.lastAccess(catalog, target)
+          .withOwnersGrant(Access.ON_RELATIONS)
+          .forEach(
+              (role, privileges) -> {
+                if (privileges.contains(Privilege.SELECT) && !mayReadAll(catalog, role)) {
+                  user.requireAdministrator(
+                      "fill %s with rows that its reader %s may not read, while users_may_share is off".formatted(target.name(), role));
+                }
+              });
+    }
+
+    /** A role that has since been dropped is left with what everyone has. */
+    private boolean mayReadAll(Draft catalog, String role) {
+      Principal reader = catalog.contains(Keyspace.ROLES, role) ? Principal.of(catalog, role) : Principal.EVERYONE;
+      return reads.stream().allMatch(read -> read.isMet(catalog, reader));
+    }
+  }
+
+  private static boolean mayShare(Draft catalog, Principal user) {
+    return user.administrator() || !ClusterSetting.USERS_MAY_SHARE.get(catalog).equals("off");
   }
 
   /** To act as a role. An administrator may act as any. */
@@ -93,11 +134,15 @@ public sealed interface Need {
     }
   }
 
-  /** What the query of a view needs, and so its owner. */
+  /** What the query of a view needs, and so its owner. Only one who may share lends it to the reader. */
   record InView(RelationEntry view, Need need) implements Need {
     @Override
     public void check(Draft catalog, Principal user) {
-      need.check(catalog, Principal.of(catalog, DroppedRelation.lastAccess(catalog, view).owner()));
+      Principal owner = Principal.of(catalog, DroppedRelation.lastAccess(catalog, view).owner());
+      need.check(catalog, owner);
+      if (!mayShare(catalog, owner)) {
+        need.check(catalog, user);
+      }
     }
   }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A user with every role that they belong to, and so what they may do. */
 public record Principal(String name, long id, boolean administrator, Set<String> roles) {
+  static final Principal EVERYONE = new Principal(Access.PUBLIC, -1, false, Set.of(Access.PUBLIC));
+
   public static Principal of(Draft catalog, String user) {
     RoleEntry role = catalog.require(Keyspace.ROLES, user);
     Set<String> roles = new HashSet<>(Set.of(user, Access.PUBLIC));

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.catalog.Need;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -75,6 +76,7 @@ final class Refresh implements CarryOver {
           "the query of materialized view \"%s\" now gives other columns: create it again"
               .formatted(entry.name()));
     }
+    scope.requireCopyInto(entry);
   }
 
   private static List<SqlType> types(List<Column> columns) {

@@ -48,6 +48,11 @@ public record Scope(
     requireWhileRunning(need);
   }
 
+  /** Once the statement is bound, so that all that it reads is known. */
+  void requireCopyInto(RelationEntry target) {
+    Need.Copy.into(target, activity.needs()).ifPresent(this::require);
+  }
+
   /** Cancels the statement once this is no longer met. Its commit does not need it. */
   void requireWhileRunning(Need need) {
     // What rests on the transaction's own changes cannot be checked from outside it.

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.engine.catalog.RelationEntry;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.engine.catalog.Work;
@@ -253,7 +254,10 @@ public final class Writes {
 
   private Table create(DataStatement.CreateTableAs create, BoundStatement.Rows bound) {
     List<ColumnDefinition> columns = bound.columns().stream().map(ColumnDefinition::of).toList();
-    return new RelationCommands(scope).createStored(name(create), columns, create.options());
+    QualifiedName name = name(create);
+    Table table = new RelationCommands(scope).createStored(name, columns, create.options());
+    scope.requireCopyInto(scope.names().require(name));
+    return table;
   }
 
   private QualifiedName target(DataStatement statement, BoundStatement write) {
@@ -269,6 +273,8 @@ public final class Writes {
   }
 
   private Table table(Relation.Table target) {
-    return scope.transaction().table(scope.names().require(target.name()));
+    RelationEntry entry = scope.names().require(target.name());
+    scope.requireCopyInto(entry);
+    return scope.transaction().table(entry);
   }
 }

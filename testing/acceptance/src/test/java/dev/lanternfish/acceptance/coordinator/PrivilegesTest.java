@@ -366,6 +366,51 @@ class PrivilegesTest {
   }
 
   @Test
+  void grantsFromBeforeSharingWasForbiddenCarryNoFurtherRows() throws Exception {
+    try (Sql analyst = newUser("passer");
+        Sql peer = newUser("peer");
+        Sql stranger = newUser("stranger")) {
+      admin.run("REVOKE SELECT ON numbers FROM stranger");
+      admin.run("CREATE VIEW approved AS SELECT id FROM numbers WHERE id = 1; GRANT SELECT ON approved TO PUBLIC");
+      stranger.run("CREATE TABLE drop_box (id int); GRANT INSERT ON drop_box TO passer");
+      analyst.run(
+          """
+          CREATE TABLE for_peer (id int); GRANT SELECT ON for_peer TO peer;
+          CREATE VIEW unshared_view AS SELECT 1 AS id; CREATE TABLE staging (id int);
+          ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC;
+          CREATE VIEW shared_view AS SELECT * FROM unshared_view; CREATE TABLE board (id int);
+          CREATE MATERIALIZED VIEW snapshot AS SELECT * FROM unshared_view""");
+      admin.run("ALTER SYSTEM SET users_may_share = off");
+
+      analyst.run("CREATE OR REPLACE VIEW unshared_view AS SELECT id FROM numbers");
+      assertFails(stranger, "SELECT * FROM shared_view", "42501");
+      for (String copy :
+          List.of(
+              "INSERT INTO board SELECT id FROM numbers",
+              "INSERT INTO board VALUES ((SELECT max(id) FROM numbers))",
+              "INSERT INTO board SELECT id FROM shared_view",
+              "INSERT INTO drop_box SELECT id FROM numbers",
+              "UPDATE board SET id = n.id FROM numbers n",
+              "MERGE INTO board USING numbers n ON false WHEN NOT MATCHED THEN INSERT VALUES (n.id)",
+              "CREATE TABLE by_default AS SELECT id FROM numbers",
+              "CREATE MATERIALIZED VIEW by_default AS SELECT id FROM numbers",
+              "SUBMIT JOB passing AS INSERT INTO board SELECT id FROM numbers",
+              "INSERT INTO staging SELECT id FROM numbers; INSERT INTO board SELECT * FROM staging",
+              "CREATE TEMP TABLE hop AS SELECT id FROM numbers; INSERT INTO board SELECT * FROM hop",
+              "REFRESH MATERIALIZED VIEW snapshot")) {
+        assertFails(analyst, copy, "42501").hasMessageContaining("users_may_share");
+      }
+
+      analyst.run("INSERT INTO for_peer SELECT id FROM numbers WHERE id <= 3");
+      analyst.run("INSERT INTO board SELECT id FROM approved; UPDATE board SET id = id + 1");
+      assertThat(peer.number("SELECT count(*) FROM for_peer")).isEqualTo(3);
+      assertThat(stranger.number("SELECT sum(id) FROM (TABLE board UNION ALL TABLE approved) t")).isEqualTo(3);
+    } finally {
+      admin.run("ALTER SYSTEM RESET users_may_share");
+    }
+  }
+
+  @Test
   void anIdleTransactionEndsItsSessionAndFreesItsCursor() throws Exception {
     assertThat(admin.rows("SHOW idle_in_transaction_session_timeout"))
         .containsExactly(List.of("10min"));
