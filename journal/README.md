@@ -29,4 +29,5 @@ version is now [measured against the last release](../docs/benchmarks.md#against
 | Stored data | [commit checks](commit-checks.md), [the store's identity](store-identity.md), [checksums](checksums.md), [garbage collection](garbage-collection.md), [backups](backups.md), [scattered partitions](scattered-partitions.md), [the data cache](data-cache.md), [marked rows](marked-rows.md) |
 | Access | [the authoriser and the audit](access.md), [view barriers](view-barriers.md) |
 | SQL | [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [patterns and JSON](patterns-and-json.md) |
+| Operating | [changing a secret](rotation.md), [signals](signals.md) |
 | Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [planted bugs](planted-bugs.md) |

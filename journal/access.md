@@ -27,6 +27,15 @@ table behind two views, and get scans, pruning, checksums and collection with no
 10 s, and the loss of that much at a kill. Over 10,000 one-row queries on a busy machine, records took 2.5% of the
 coordinator's CPU samples, and privilege checks 1.5%. Files of JSON lines were not tried.
 
+To time the records, I first ran clusters with and without them side by side. Two clusters of the same build differed by 60% on
+that machine. Mixing recorded and unrecorded statements in one session gave 0.9% to 1.7% for `SELECT 1`.
+
+## Passing data on
+`users_may_share = off` at first forbade only new grants. Tried as an analyst, four older grants still carried the tickets to a
+stranger: her own shared table, a common one, the stranger's drop box, and her default privileges. Listing such routes would
+miss the next. So two needs ask about the reader instead: a view lends its owner's privileges only if the owner may share, and a
+write needs every reader of its target to be able to read its sources. Being needs, both are checked again at the commit.
+
 ## The console
 Signed tokens would let any coordinator answer, but a transaction lives on one. So the token names its coordinator, and
 the others pass calls on. Stop used to abort the request, and so could not know whether the write had committed. The page

@@ -15,6 +15,8 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -135,13 +137,11 @@ public final class ServerTls {
     if (!key.getAlgorithm().equals(certificate.getPublicKey().getAlgorithm())) {
       return false;
     }
+    if (key instanceof RSAKey rsa) {
+      return rsa.getModulus().equals(((RSAKey) certificate.getPublicKey()).getModulus());
+    }
     Signature signature =
-        Signature.getInstance(
-            switch (key.getAlgorithm()) {
-              case "RSA" -> "SHA256withRSA";
-              case "EC" -> "SHA256withECDSA";
-              default -> key.getAlgorithm();
-            });
+        Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
     signature.initSign(key);
     signature.update(certificate.getEncoded());
     byte[] signed = signature.sign();

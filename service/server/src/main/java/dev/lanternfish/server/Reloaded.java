@@ -60,13 +60,16 @@ final class Reloaded<T> implements Supplier<T> {
       if (changed) {
         value = parser.apply(lastSeen);
         taken = lastSeen;
-        LOG.info("Reloaded {}", files);
+        LOG.info("Took up the change to {}", files);
       }
       failing = false;
       return changed;
     } catch (IOException | SqlException | IllegalArgumentException e) {
       if (!failing) {
-        LOG.warn("Keeping what {} held before: {}", files, e.toString());
+        LOG.warn(
+            "Keeping what {} held before: {}",
+            files,
+            e instanceof IOException ? e.toString() : e.getMessage());
       }
       failing = true;
       return false;
@@ -76,6 +79,9 @@ final class Reloaded<T> implements Supplier<T> {
   private List<String> read() throws IOException {
     List<String> texts = new ArrayList<>();
     for (Path file : files) {
+      if (Files.isDirectory(file)) {
+        throw new IOException(file + " is a directory");
+      }
       try (InputStream in = Files.newInputStream(file)) {
         texts.add(
             new String(in.readNBytes(MAX_FILE_BYTES), StandardCharsets.UTF_8)

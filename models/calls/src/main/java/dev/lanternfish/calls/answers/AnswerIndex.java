@@ -101,7 +101,12 @@ final class AnswerIndex implements AutoCloseable {
 
   static AnswerIndex open(Path directory, long memoryBytes) throws IOException, RocksDBException {
     // Unpacked here and not under /tmp, where each killed node would leave a copy.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    } catch (UnsatisfiedLinkError e) {
+      throw new IOException(
+          "a library there must load, so it cannot be mounted noexec: " + e.getMessage(), e);
+    }
     RocksDB.loadLibrary();
     return new AnswerIndex(directory.resolve("v1").toString(), memoryBytes);
   }

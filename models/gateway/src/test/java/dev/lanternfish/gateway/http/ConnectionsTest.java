@@ -14,7 +14,9 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -218,6 +220,20 @@ class ConnectionsTest extends ClientFixture {
     assertThat(
             ForwardProxy.to("llm.example", 443, Map.of("https_proxy", "proxy:1", "no_proxy", list)))
         .isNull();
+  }
+
+  @Test
+  void aReplacedFileOfAuthoritiesIsReadAgain(@TempDir Path directory) throws Exception {
+    try (TlsFront former = new TlsFront(model.url(), "h2");
+        TlsFront front = new TlsFront(model.url(), "h2")) {
+      Path file =
+          Files.setLastModifiedTime(former.certificateFile(directory), FileTime.fromMillis(1000));
+      connect(gateway(front.url("localhost"), List.of(), file.toString()), Map.of());
+      Call call = call("row");
+      awaitTrouble();
+      front.certificateFile(directory);
+      assertThat(call.ending()).contains(Answers.to("row").text());
+    }
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.catalog;
 
-import java.util.Collection;
-import java.util.Optional;
-import java.util.List;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,10 @@ public sealed interface Need {
     public static Optional<Need> into(RelationEntry target, Collection<Need> needs) {
       List<Need> reads =
           needs.stream()
-              .filter(need -> need instanceof InView || (need instanceof OnRelation on && on.privilege() == Privilege.SELECT))
+              .filter(
+                  need ->
+                      need instanceof InView
+                          || (need instanceof OnRelation on && on.privilege() == Privilege.SELECT))
               .toList();
       return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));
     }
@@ -67,14 +70,16 @@ public sealed interface Need {
               (role, privileges) -> {
                 if (privileges.contains(Privilege.SELECT) && !mayReadAll(catalog, role)) {
                   user.requireAdministrator(
-                      "fill %s with rows that its reader %s may not read, while users_may_share is off".formatted(target.name(), role));
+                      "fill %s with rows that its reader %s may not read, while users_may_share is off"
+                          .formatted(target.name(), role));
                 }
               });
     }
 
     /** A role that has since been dropped is left with what everyone has. */
     private boolean mayReadAll(Draft catalog, String role) {
-      Principal reader = catalog.contains(Keyspace.ROLES, role) ? Principal.of(catalog, role) : Principal.EVERYONE;
+      Principal reader =
+          catalog.contains(Keyspace.ROLES, role) ? Principal.of(catalog, role) : Principal.EVERYONE;
       return reads.stream().allMatch(read -> read.isMet(catalog, reader));
     }
   }
@@ -134,7 +139,10 @@ public sealed interface Need {
     }
   }
 
-  /** What the query of a view needs, and so its owner. Only one who may share lends it to the reader. */
+  /**
+   * What the query of a view needs, and so its owner. Only one who may share lends it to the
+   * reader.
+   */
   record InView(RelationEntry view, Need need) implements Need {
     @Override
     public void check(Draft catalog, Principal user) {

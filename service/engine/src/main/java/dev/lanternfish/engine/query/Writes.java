@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.catalog.RelationEntry;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.plan.ScanSource;

@@ -371,7 +371,8 @@ class PrivilegesTest {
         Sql peer = newUser("peer");
         Sql stranger = newUser("stranger")) {
       admin.run("REVOKE SELECT ON numbers FROM stranger");
-      admin.run("CREATE VIEW approved AS SELECT id FROM numbers WHERE id = 1; GRANT SELECT ON approved TO PUBLIC");
+      admin.run(
+          "CREATE VIEW approved AS SELECT id FROM numbers WHERE id = 1; GRANT SELECT ON approved TO PUBLIC");
       stranger.run("CREATE TABLE drop_box (id int); GRANT INSERT ON drop_box TO passer");
       analyst.run(
           """
@@ -404,7 +405,8 @@ class PrivilegesTest {
       analyst.run("INSERT INTO for_peer SELECT id FROM numbers WHERE id <= 3");
       analyst.run("INSERT INTO board SELECT id FROM approved; UPDATE board SET id = id + 1");
       assertThat(peer.number("SELECT count(*) FROM for_peer")).isEqualTo(3);
-      assertThat(stranger.number("SELECT sum(id) FROM (TABLE board UNION ALL TABLE approved) t")).isEqualTo(3);
+      assertThat(stranger.number("SELECT sum(id) FROM (TABLE board UNION ALL TABLE approved) t"))
+          .isEqualTo(3);
     } finally {
       admin.run("ALTER SYSTEM RESET users_may_share");
     }

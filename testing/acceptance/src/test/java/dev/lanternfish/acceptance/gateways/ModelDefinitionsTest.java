@@ -59,6 +59,28 @@ class ModelDefinitionsTest {
     assertThat(ask("moving")).isZero();
   }
 
+  /** The gateways are never committed, so no node can connect to them. */
+  @Test
+  void aPlainUrlOffLoopbackGetsANotice() throws Exception {
+    Map<String, Boolean> isExposed =
+        Map.of(
+            "http://gateway.invalid/v1", true,
+            "http://192.0.2.1/v1", true,
+            "https://gateway.invalid/v1", false,
+            "http://localhost:1/v1", false,
+            "http://127.0.0.2:1/v1", false,
+            "http://[::1]:1/v1", false);
+    for (var url : isExposed.entrySet()) {
+      sql.run("BEGIN");
+      try {
+        String notice = notice("CREATE GATEWAY unused WITH (url = '%s')".formatted(url.getKey()));
+        assertThat(notice.contains("unencrypted")).as(url.getKey()).isEqualTo(url.getValue());
+      } finally {
+        sql.run("ROLLBACK");
+      }
+    }
+  }
+
   @Test
   void aModelThatRefusesTemperatureStillShares() throws Exception {
     other.client().configure(Map.of("reject_parameter", "temperature"));
