@@ -83,10 +83,13 @@ class CallCountTest {
   }
 
   private static String estimate(Sql sql, String text, String condition) throws Exception {
-    return sql.rows(
-            "EXPLAIN SELECT ai_summarize(%s) FROM tickets WHERE %s".formatted(text, condition))
-        .getLast()
-        .getFirst();
+    return sql
+        .rows("EXPLAIN SELECT ai_summarize(%s) FROM tickets WHERE %s".formatted(text, condition))
+        .stream()
+        .map(List::getFirst)
+        .filter(line -> line.startsWith("  total:"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void check(Matcher parts) throws Exception {
