@@ -116,6 +116,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
     Ledgers.Open ledger = path.ledgers.open(statement, maxHedgesPerSite);
     return new StatementCalls() {
       @Override
+      public void isSmallUpTo(long calls) {
+        ledger.isSmallUpTo(calls);
+      }
+
+      @Override
       public void runsOn(Peer node) {
         ledger.runsOn(node);
       }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Decides which {@link Reserve} of memory a statement may draw on, once it is opened. */
 final class Reserves {
-  private static final long FEW_CALLS = 2000;
+  static final long FEW_CALLS = 2000;
   private static final long FEW_SCANNED_ROWS = 2_000_000;
 
   /** A cursor's tasks end by themselves if its rows fit in the buffers on their way. */

@@ -103,7 +103,11 @@ final class Statement {
     }
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
-      calls = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
+      StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
+      calls = books;
+      if (!context.job() && plan.estimatedCalls() <= Reserves.FEW_CALLS) {
+        books.isSmallUpTo(2 * Reserves.FEW_CALLS);
+      }
     }
   }
 

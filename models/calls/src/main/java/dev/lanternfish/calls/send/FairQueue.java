@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a gateway among users, then among a user's statements, then among a statement's sources,
  * by the quota that each has used: start-time fair queueing at every level. Interactive statements
- * weigh four times what jobs do, so jobs get what is left and never less than a fifth.
+ * weigh four times what jobs do, so jobs get what is left and never less than a fifth. Small
+ * interactive statements together weigh as much as all large ones, however many users run those.
  */
 final class FairQueue<T> {
   private static final double INTERACTIVE_WEIGHT = 4;
@@ -24,6 +25,7 @@ final class FairQueue<T> {
     final Map<Object, Node> children = new HashMap<>();
     final Queue<Node> turns = new PriorityQueue<>(2, order);
     @Nullable T source;
+    boolean small;
 
     /** When its next turn starts, in its parent's virtual time. */
     double start;
@@ -63,16 +65,23 @@ final class FairQueue<T> {
   private long tickets;
 
   /** Does nothing if the source is already queued. */
-  void offer(T source, boolean job, String user, String statement) {
+  void offer(T source, boolean job, boolean small, String user, String statement) {
     if (!leaves.containsKey(source)) {
       Node leaf =
           root.child(job, job ? 1 : INTERACTIVE_WEIGHT)
+              .child(small, 1)
               .child(user, 1)
               .child(statement, 1)
               .child(source, 1);
       leaf.source = source;
+      leaf.small = small;
       leaves.put(source, leaf);
     }
+  }
+
+  /** Whether a queued source was offered as small. */
+  boolean isAmongSmall(T source) {
+    return requireNonNull(leaves.get(source)).small;
   }
 
   /** The source whose turn it is. */

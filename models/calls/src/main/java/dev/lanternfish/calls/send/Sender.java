@@ -89,9 +89,14 @@ public final class Sender {
 
   /** The source may have something to send. */
   public void offer(Source source) {
-    StatementContext statement = source.account().statement();
-    queue.offer(source, statement.job(), statement.user(), statement.id());
+    enqueue(source);
     pumpIn(0);
+  }
+
+  private void enqueue(Source source) {
+    StatementContext statement = source.account().statement();
+    queue.offer(
+        source, statement.job(), source.account().isSmall(), statement.user(), statement.id());
   }
 
   /** Why nothing can be sent. */
@@ -167,6 +172,11 @@ public final class Sender {
     int unflushed = 0;
     lacksPermits = false;
     while (queue.peek() instanceof Source source) {
+      if (queue.isAmongSmall(source) != source.account().isSmall()) {
+        queue.drop(source);
+        enqueue(source);
+        continue;
+      }
       Step step = serve(source);
       if (step == Step.WAIT) {
         break;

@@ -56,6 +56,7 @@ public final class Account {
   private @Nullable Amount stuckOn;
   private boolean underLimit = true;
   private boolean costLimited;
+  private boolean small;
   private boolean failed;
   private boolean ended;
 
@@ -91,6 +92,11 @@ public final class Account {
   /** Whether a LIMIT bounds the statement's calls. */
   public boolean isUnderLimit() {
     return underLimit;
+  }
+
+  /** Whether the statement was expected to make few calls, and has not yet made many. */
+  public boolean isSmall() {
+    return small;
   }
 
   /** Whether max_model_cost or a daily_model_cost binds the statement. */
@@ -201,6 +207,7 @@ public final class Account {
     ceiling = grant.ceiling();
     underLimit = grant.underLimit();
     costLimited = grant.costLimited();
+    small = grant.small();
     if (grant.failure() instanceof Reports.Failure(SqlState state, String message)) {
       failed = true;
       if (spender != null) {

@@ -46,6 +46,8 @@ final class Ledger {
   private final Map<Integer, SiteBook> sites = new TreeMap<>();
   private final Set<String> nodes = new LinkedHashSet<>();
   private Reports.@Nullable Failure failure;
+  private long calls;
+  private long smallUpTo;
 
   /** {@code latencies} outlives the ledger: one row alone has no median of its own. */
   Ledger(
@@ -58,6 +60,10 @@ final class Ledger {
     this.maxHedgesPerSite = maxHedgesPerSite;
     this.latencies = latencies;
     budget = new BudgetBook(statement, daily);
+  }
+
+  void isSmallUpTo(long calls) {
+    smallUpTo = calls;
   }
 
   void tookPart(String node) {
@@ -79,6 +85,7 @@ final class Ledger {
       Reports.Site before = book(site).shares.put(new Holder(report.account(), position), site);
       CallStats more = before == null ? site.stats() : site.stats().minus(before.stats());
       if (!more.equals(CallStats.ZERO)) {
+        calls += more.calls();
         daily.add(statement, site.model(), more);
       }
     }
@@ -107,7 +114,12 @@ final class Ledger {
       failure = new Reports.Failure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, refusal);
     }
     return new Reports.Grant(
-        ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.limitsCost(), failure);
+        ceiling,
+        granted,
+        maxHedgesPerSite < Long.MAX_VALUE,
+        budget.limitsCost(),
+        calls < smallUpTo,
+        failure);
   }
 
   private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {

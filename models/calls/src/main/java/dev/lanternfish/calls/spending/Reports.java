@@ -79,6 +79,7 @@ record Reports(long sequence, List<Report> reports) {
       List<SiteGrant> sites,
       boolean underLimit,
       boolean costLimited,
+      boolean small,
       @Nullable Failure failure) {}
 
   /** Why the statement must fail. */

@@ -12,19 +12,19 @@ class FairQueueTest {
 
   @Test
   void aUserGainsNothingByRunningMoreStatements() {
-    queue.offer("greedy 1", false, "greedy", "1");
-    queue.offer("greedy 2", false, "greedy", "2");
-    queue.offer("ana", false, "ana", "3");
+    queue.offer("greedy 1", false, false, "greedy", "1");
+    queue.offer("greedy 2", false, false, "greedy", "2");
+    queue.offer("ana", false, false, "ana", "3");
 
     assertThat(serve(100)).isEqualTo(Map.of("ana", 50, "greedy 1", 25, "greedy 2", 25));
   }
 
   @Test
   void aJobKeepsItsFloorAndTakesWhatIsLeft() {
-    queue.offer("job", true, "etl", "1");
+    queue.offer("job", true, false, "etl", "1");
     assertThat(serve(10)).isEqualTo(Map.of("job", 10));
 
-    queue.offer("ana", false, "ana", "2");
+    queue.offer("ana", false, false, "ana", "2");
     assertThat(queue.peek()).isEqualTo("ana");
     assertThat(serve(100)).isEqualTo(Map.of("ana", 80, "job", 20));
 
@@ -36,8 +36,8 @@ class FairQueueTest {
 
   @Test
   void turnsGoByTheQuotaUsed() {
-    queue.offer("long rows", true, "etl", "1");
-    queue.offer("short rows", true, "etl", "2");
+    queue.offer("long rows", true, false, "etl", "1");
+    queue.offer("short rows", true, false, "etl", "2");
 
     assertThat(serve(100)).isEqualTo(Map.of("long rows", 4, "short rows", 96));
   }

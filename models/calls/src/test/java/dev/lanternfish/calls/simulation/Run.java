@@ -49,6 +49,7 @@ final class Run {
   Model.Sharing sharing = Model.Sharing.ALL;
   ModelSettings.Budget budget = ModelSettings.Budget.UNLIMITED;
   long maxHedges = Long.MAX_VALUE;
+  long smallUpTo;
   int window = Integer.MAX_VALUE;
 
   /** The rows go to so many call sites in turn. */
@@ -119,6 +120,7 @@ final class Run {
     startedAt = world.time.seconds();
     grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
+    ledger.isSmallUpTo(smallUpTo);
     caller = world.coordinator.path.router.caller(context);
     askMore();
     return this;

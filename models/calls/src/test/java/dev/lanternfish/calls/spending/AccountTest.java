@@ -48,7 +48,8 @@ class AccountTest {
       new Account(1, STATEMENT, new ValidLease(), () -> urgentReports++);
 
   private boolean reportsAgainAfterAnEmptyGrant() {
-    account.granted(account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, true, null));
+    account.granted(
+        account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, true, false, null));
     return account.isNews(account.report());
   }
 
@@ -65,7 +66,8 @@ class AccountTest {
   void aStuckAccountReportsAsSoonAsABillFreesSomeBudget() {
     var request = new Amount(1, 100, 0.01);
     var site = new Tally(null);
-    account.granted(account.report(), new Reports.Grant(request, List.of(), false, true, null));
+    account.granted(
+        account.report(), new Reports.Grant(request, List.of(), false, true, false, null));
     assertThat(account.isCostLimited()).isTrue();
     account.send(site, Tally.Purpose.FIRST, request);
     assertThat(account.covers(request)).isFalse();

@@ -1,0 +1,40 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A small query beside the large ones of 50 users, who would each get 20 calls a second. */
+class CrowdTest extends Simulated {
+  @BeforeEach
+  void startLargeQueries() {
+    for (int user = 0; user < 50; user++) {
+      Run large = world.query(rows("large " + user, 2000));
+      large.user = "user " + user;
+      large.window = 100;
+      large.start();
+    }
+    world.time.run(2);
+  }
+
+  @Test
+  void itWaitsForNoneOfThemNotEvenItsOwnUsers() {
+    Run small = world.query(rows("small", 100));
+    small.user = "user 0";
+    small.smallUpTo = 4000;
+
+    assertThat(small.finish().assertRight().seconds).isLessThan(1.5);
+  }
+
+  @Test
+  void oneThatProvesLargeTakesItsTurnLikeThem() {
+    Run mistaken = world.query(rows("mistaken", 10_000));
+    mistaken.smallUpTo = 500;
+    mistaken.start();
+    world.time.run(8);
+
+    assertThat(mistaken.answered).isBetween(500, 1200);
+  }
+}
