@@ -97,7 +97,7 @@ class RpcServerTest {
     }
 
     assertThat(kept.closed()).isNotDone();
-    dropped.closed().join();
+    assertThat(dropped.closed()).succeedsWithin(Duration.ofSeconds(30));
     assertThat(failure(leaver.call(server.self(), GREET, "x")))
         .hasMessageContaining("different cluster secret");
   }
