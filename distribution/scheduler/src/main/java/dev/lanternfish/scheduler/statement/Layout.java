@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Decides how many tasks each fragment gets, on which nodes, and how they are connected. */
 final class Layout {
-  private static final int MAX_DRIVERS = 16;
+  private static final int MAX_DRIVERS = 32;
   private static final long ROWS_PER_DRIVER = 50_000;
 
   /** Bounds the plain work of one task, where few of its rows reach its calls. */

@@ -6,10 +6,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.call.RowKeys;
+import dev.lanternfish.exec.exchange.BatchingSink;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
@@ -229,16 +231,16 @@ final class TaskEdges implements OperatorPlanner {
 
   private Operator sink(List<RemoteInlet> inlets, OperatorContext context) {
     Partitioning output = spec.fragment().output();
-    return switch (inlets.size() == 1 ? Partitioning.Kind.GATHER : output.kind()) {
-      case GATHER, BROADCAST -> new ExchangeSink.ToAll(inlets);
+    List<SqlType> types = spec.fragment().root().types();
+    return switch (output.kind()) {
+      case GATHER -> new ExchangeSink.ToAll(inlets);
+      case BROADCAST -> new BatchingSink.ToAll(inlets, types, context.memory());
       case SPREAD -> new ExchangeSink.ToAny(inlets);
       case HASH ->
-          new HashSink(
-              inlets,
-              spec.fragment().root().types(),
-              output.columns(),
-              HashSink.Level.TASKS,
-              context.memory());
+          inlets.size() == 1
+              ? new BatchingSink.ToAll(inlets, types, context.memory())
+              : new HashSink(
+                  inlets, types, output.columns(), HashSink.Level.TASKS, context.memory());
     };
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The last operator of a pipeline: it hands pages to inlets, and pushes back when they are full.
  */
 public abstract sealed class ExchangeSink implements Operator
-    permits ExchangeSink.ToAll, ExchangeSink.ToAny, HashSink {
+    permits ExchangeSink.ToAll, ExchangeSink.ToAny, BatchingSink {
   protected final List<? extends Inlet> inlets;
   private CompletableFuture<?> room = NOT_BLOCKED;
   private boolean finished;

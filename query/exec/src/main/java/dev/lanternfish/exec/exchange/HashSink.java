@@ -1,27 +1,15 @@
 package dev.lanternfish.exec.exchange;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.expr.key.Hashing;
 import io.trino.spi.Page;
-import io.trino.spi.PageBuilder;
 import io.trino.spi.block.Block;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gives each row to the inlet that its keys pick, gathered into pages of a useful size. */
-public final class HashSink extends ExchangeSink {
-  public static final long BUFFER_BYTES = 1 << 20;
-  private static final int BUFFER_ROWS = 1 << 16;
-
-  /** Rows that trickle in, as answers do, go on after this long. */
-  private static final long MAX_DELAY_MILLIS = 100;
-
+public final class HashSink extends BatchingSink {
   /**
    * The rows of one task all agree in what picked the task, so drivers must go by something else.
    */
@@ -43,10 +31,6 @@ public final class HashSink extends ExchangeSink {
   private final int[] keys;
   private final List<SqlType> keyTypes;
   private final Level level;
-  private final Reservation memory;
-  private final List<PageBuilder> buffers;
-  private int bufferedRows;
-  private CompletableFuture<?> due = NOT_BLOCKED;
 
   public HashSink(
       List<? extends Inlet> inlets,
@@ -54,15 +38,10 @@ public final class HashSink extends ExchangeSink {
       List<Integer> keys,
       Level level,
       Reservation memory) {
-    super(inlets);
+    super(inlets, types, inlets.size(), BUFFER_BYTES, memory);
     this.keys = keys.stream().mapToInt(Integer::intValue).toArray();
     this.keyTypes = keys.stream().map(types::get).toList();
     this.level = level;
-    this.memory = memory;
-    this.buffers =
-        Stream.generate(() -> new PageBuilder(types.stream().map(SqlType::blockType).toList()))
-            .limit(inlets.size())
-            .toList();
   }
 
   /** A bigint key that sends its row to the given one of a task's drivers. */
@@ -77,7 +56,7 @@ public final class HashSink extends ExchangeSink {
   }
 
   @Override
-  public void addInput(Page page) {
+  void append(Page page) {
     int rows = page.getPositionCount();
     long[] hashes = Hashing.hashRows(keyTypes, page.getColumns(keys));
     int[] targets = new int[rows];
@@ -95,15 +74,6 @@ public final class HashSink extends ExchangeSink {
       byTarget[ends[targets[row]]++] = row;
     }
     append(page, byTarget, starts);
-    if (bufferedRows == 0) {
-      due = new CompletableFuture<>().completeOnTimeout(null, MAX_DELAY_MILLIS, MILLISECONDS);
-    }
-    bufferedRows += rows;
-    long bufferedBytes = buffers.stream().mapToLong(PageBuilder::getSizeInBytes).sum();
-    memory.forceResize(bufferedBytes);
-    if (bufferedBytes >= BUFFER_BYTES || bufferedRows >= BUFFER_ROWS) {
-      flush();
-    }
   }
 
   private void append(Page page, int[] byTarget, int[] starts) {
@@ -130,34 +100,7 @@ public final class HashSink extends ExchangeSink {
   }
 
   @Override
-  public @Nullable Page getOutput() {
-    if (bufferedRows > 0 && due.isDone()) {
-      flush();
-    }
-    return null;
-  }
-
-  private void flush() {
-    for (int target = 0; target < buffers.size(); target++) {
-      PageBuilder buffer = buffers.get(target);
-      if (!buffer.isEmpty()) {
-        inlets.get(target).add(buffer.build());
-        buffer.reset();
-      }
-    }
-    bufferedRows = 0;
-    due.cancel(false);
-    memory.forceResize(0);
-  }
-
-  @Override
-  public void finish() {
-    flush();
-    super.finish();
-  }
-
-  @Override
-  public CompletableFuture<?> blocked() {
-    return bufferedRows > 0 && super.blocked() == NOT_BLOCKED ? due : super.blocked();
+  void send(int buffer, Page page) {
+    inlets.get(buffer).add(page);
   }
 }

@@ -24,6 +24,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,16 @@ import org.jspecify.annotations.Nullable;
  */
 record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double trivialBytes) {
 
-  private record Side(Flow flow, List<Variable> keys, double bytes) {
+  /**
+   * The most keys that are sent ahead of a join, and the most of the other side's that they are.
+   */
+  private static final double MOST_SIFTING_KEYS = 2_000_000;
+
+  private static final double MOST_SIFTING_SHARE = 0.25;
+
+  private record Side(Flow flow, List<Variable> keys, double bytes, double rows, double distinct) {
     Side in(Flow moved) {
-      return new Side(moved, keys, bytes);
+      return new Side(moved, keys, bytes, rows, distinct);
     }
   }
 
@@ -71,16 +79,24 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
       return build(kind, inOneTask(left, right), nullsEqual, residual, join);
     }
     return swap
-        ? build(requireNonNull(swapped), meet(swapped, right, left), nullsEqual, residual, join)
-        : build(kind, meet(kind, left, right), nullsEqual, residual, join);
+        ? build(
+            requireNonNull(swapped),
+            meet(swapped, right, left, nullsEqual),
+            nullsEqual,
+            residual,
+            join)
+        : build(kind, meet(kind, left, right, nullsEqual), nullsEqual, residual, join);
   }
 
   private Side side(Rel rel, Flow flow, Set<Variable> kept, List<Term> keys) {
     Operands operands = flows.operands(flow, kept, keys);
+    Estimate estimate = estimator.of(rel);
     return new Side(
         operands.flow(),
         operands.variables(keys),
-        estimator.of(rel).bytes(operands.flow().columns()));
+        estimate.bytes(operands.flow().columns()),
+        estimate.rows(),
+        estimate.distinct(keys));
   }
 
   private static @Nullable JoinKind swapped(JoinKind kind) {
@@ -96,7 +112,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
   /** The streamed side and the held one, in one fragment. */
   private record Sides(Side probe, Side build) {}
 
-  private Sides meet(JoinKind kind, Side probe, Side build) {
+  private Sides meet(JoinKind kind, Side probe, Side build, List<Boolean> nullsEqual) {
     boolean hashable = !probe.keys.isEmpty() && kind != JoinKind.IN_MARK;
     if (!probe.flow.isDistributed()
         && (!hashable || !build.flow.isDistributed() || build.bytes <= Estimate.MAX_HELD_BYTES)) {
@@ -118,6 +134,49 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
     if (!hashable) {
       return inOneTask(probe.in(flows.gather(probe.flow)), build);
     }
+    return isWorthSifting(kind, probe, build)
+        ? hashBoth(sift(probe, build, nullsEqual))
+        : hashBoth(new Sides(probe, build));
+  }
+
+  private boolean isWorthSifting(JoinKind kind, Side probe, Side build) {
+    return EnumSet.of(JoinKind.RIGHT, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI).contains(kind)
+        && probe.flow.isDistributed()
+        && probe.flow.hasScan()
+        && build.rows <= Math.min(MOST_SIFTING_KEYS, probe.distinct * MOST_SIFTING_SHARE)
+        && build.rows * workers <= probe.rows
+        && build.bytes <= Estimate.MAX_HELD_BYTES;
+  }
+
+  /**
+   * Where a small held side cannot be broadcast, its keys can be. Then only the streamed rows that
+   * have one of them are sent on, and their scan can skip the rest.
+   *
+   * <pre>
+   * hash(big) RIGHT SEMI hash(small)  becomes  hash(big SEMI broadcast(keys of small)) RIGHT SEMI hash(small)
+   * </pre>
+   */
+  private Sides sift(Side probe, Side build, List<Boolean> nullsEqual) {
+    Supplier<Flow> held = flows.share(build.flow);
+    Flow keys =
+        flows.send(
+            flows.compute(held.get(), Set.copyOf(build.keys), List.of()),
+            Partitioning.BROADCAST,
+            Placement.WORKERS);
+    PlanNode sifted =
+        new Join(
+            JoinKind.SEMI,
+            probe.flow.node(),
+            keys.node(),
+            keys(new Sides(probe, build.in(keys)), nullsEqual),
+            null);
+    return new Sides(
+        probe.in(flows.then(probe.flow, sifted, probe.flow.columns())), build.in(held.get()));
+  }
+
+  private Sides hashBoth(Sides sides) {
+    Side probe = sides.probe;
+    Side build = sides.build;
     List<Integer> hashed =
         Stream.of(
                 hashedKeys(probe),
@@ -155,19 +214,22 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
         : side.in(flows.hash(side.flow, keys.stream().map(side.keys::get).toList()));
   }
 
+  private static List<Join.Key> keys(Sides sides, List<Boolean> nullsEqual) {
+    return IntStream.range(0, nullsEqual.size())
+        .mapToObj(
+            i ->
+                new Join.Key(
+                    sides.probe.flow.column(sides.probe.keys.get(i)),
+                    sides.build.flow.column(sides.build.keys.get(i)),
+                    nullsEqual.get(i)))
+        .toList();
+  }
+
   private Flow build(
       JoinKind kind, Sides sides, List<Boolean> nullsEqual, List<Term> residual, Rel.Join join) {
     Flow probe = sides.probe.flow;
     Flow build = sides.build.flow;
-    List<Join.Key> keys =
-        IntStream.range(0, nullsEqual.size())
-            .mapToObj(
-                i ->
-                    new Join.Key(
-                        probe.column(sides.probe.keys.get(i)),
-                        build.column(sides.build.keys.get(i)),
-                        nullsEqual.get(i)))
-            .toList();
+    List<Join.Key> keys = keys(sides, nullsEqual);
     List<Variable> both =
         Stream.concat(probe.columns().stream(), build.columns().stream()).toList();
     PlanNode node =

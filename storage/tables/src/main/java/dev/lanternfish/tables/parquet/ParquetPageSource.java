@@ -175,9 +175,11 @@ final class ParquetPageSource implements PageSource {
   public @Nullable SourcePage next() {
     try {
       SourcePage page = reader.nextPage();
-      return page == null
-          ? null
-          : new LazyPage(page, loaders.size(), channel -> load(page, channel));
+      if (page == null) {
+        return null;
+      }
+      SourcePage selected = new SelectedPage(page);
+      return new LazyPage(selected, loaders.size(), channel -> load(selected, channel));
     } catch (IOException | RuntimeException e) {
       throw ParquetFiles.failure(file, e);
     }

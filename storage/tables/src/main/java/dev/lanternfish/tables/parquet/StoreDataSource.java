@@ -56,10 +56,12 @@ final class StoreDataSource implements ParquetDataSource {
     this.cache = cache;
   }
 
+  /** The Vector API unpacks bits no faster here, and is very slow until it is compiled. */
   static ParquetReaderOptions.Builder options() {
     return ParquetReaderOptions.builder()
         .withFooterReadSize(DataSize.ofBytes(FOOTER_READ_BYTES))
         .withUseColumnIndex(false)
+        .withVectorizedDecodingEnabled(false)
         .withBloomFilter(false);
   }
 

@@ -73,6 +73,17 @@ class SelectiveWorkTest {
   }
 
   @Test
+  void theKeysOfAHeldSideThatCannotBeBroadcastAreSentAhead() throws SQLException {
+    String query =
+        """
+        SELECT count(*), count(b.id) FROM (SELECT id - 10 AS id FROM big WHERE id <= 30000) a
+        LEFT JOIN big b USING (id)""";
+
+    assertThat(sql.rows(query)).containsExactly(List.of("30000", "29990"));
+    assertThat(scannedRows(query)).isBetween(60_000L, 400_000L);
+  }
+
+  @Test
   void manyKeysPruneByTheirRange() throws SQLException {
     String query = "SELECT count(*) FROM big JOIN generate_series(199000, 201000) n ON n = id";
 
