@@ -3,6 +3,7 @@ SET client_min_messages = warning;
 
 CREATE FUNCTION ask(question text, input text) RETURNS text STRICT STABLE LANGUAGE plpgsql AS $$
 BEGIN
+  IF trim(input) = '' THEN RETURN NULL; END IF;
   RAISE NOTICE '%: %', question, input;
   RETURN encode(sha256(convert_to(input, 'UTF8')), 'hex');
 END $$;

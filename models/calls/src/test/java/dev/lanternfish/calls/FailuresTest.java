@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.core.LocalPorts;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelFunction;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -107,9 +106,7 @@ class FailuresTest extends CallsFixture {
   void anOutagePausesAJobAndFailsInteractiveStatementsWithItsCause() throws Exception {
     gateway.configure(Map.of("fail_with", "unavailable"));
     SiteBuilder unreachable = site(ModelFunction.SUMMARIZE);
-    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      unreachable.url = URI.create("http://127.0.0.1:" + taken.getLocalPort() + "/v1");
-    }
+    unreachable.url = URI.create("http://127.0.0.1:" + LocalPorts.reserve(1) + "/v1");
     var job = new Statement("job", true, NO_HEDGING, 0).askAll(summarize(), TEXTS);
     var down = statement().ask(summarize(), "mine");
     var refused = statement().ask(unreachable.build(), "mine");

@@ -2,9 +2,8 @@ package dev.lanternfish.store;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,9 +28,7 @@ public final class Minio implements AutoCloseable {
   private final Process process;
 
   public Minio(Path directory) throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
-    }
+    endpoint = URI.create("http://127.0.0.1:" + LocalPorts.reserve(1));
     ProcessBuilder command =
         new ProcessBuilder(
                 tool("minio").toString(),

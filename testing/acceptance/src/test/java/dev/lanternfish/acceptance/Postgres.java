@@ -5,9 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -45,9 +44,7 @@ public final class Postgres implements AutoCloseable {
             "--pwfile=password");
     checkState(
         initdb.waitFor() == 0, "initdb failed: %s", Files.readString(dir.resolve("initdb.log")));
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    port = LocalPorts.reserve(1);
     server =
         launch(
             "postgres",

@@ -3,6 +3,7 @@ package dev.lanternfish.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lanternfish.core.LocalPorts;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.fakemodel.Answers;
 import java.net.InetAddress;
@@ -116,10 +117,7 @@ class GatewayClientTest extends ClientFixture {
 
   @Test
   void aRefusedConnectionIsTroubleThatMayPass() throws Exception {
-    int port;
-    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = taken.getLocalPort();
-    }
+    int port = LocalPorts.reserve(1);
     connect(URI.create("http://127.0.0.1:" + port), Gateway.Http.AUTO, Duration.ofSeconds(60));
     call("row");
 

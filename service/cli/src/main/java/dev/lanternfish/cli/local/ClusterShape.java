@@ -2,14 +2,10 @@ package dev.lanternfish.cli.local;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.lanternfish.core.LocalPorts;
 import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.NodeMemory;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /**
  * The nodes of a cluster on one machine.
@@ -49,15 +45,7 @@ public record ClusterShape(
   /** The defaults, but with these counts and on ports that are free now. */
   public static ClusterShape onFreePorts(Path dir, int workers, int coordinators) {
     ClusterShape defaults = defaults(dir);
-    // Below the ports that the kernel hands to outgoing connections, so a restart finds them free.
-    int port =
-        ThreadLocalRandom.current()
-            .ints(1000, 10_000, 20_000)
-            .filter(
-                first ->
-                    IntStream.range(first, first + coordinators).allMatch(ClusterShape::isFree))
-            .findFirst()
-            .orElseThrow();
+    int port = LocalPorts.reserve(coordinators);
     return new ClusterShape(
         workers,
         coordinators,
@@ -82,14 +70,6 @@ public record ClusterShape(
   /** The same at each start, so that an open page finds it again. If it is taken, 0 for any. */
   int consolePort(int coordinator) {
     int usual = port + coordinator + CONSOLE_PORT_OFFSET;
-    return usual < 65_536 && isFree(usual) ? usual : 0;
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return usual < 65_536 && LocalPorts.isFree(usual) ? usual : 0;
   }
 }

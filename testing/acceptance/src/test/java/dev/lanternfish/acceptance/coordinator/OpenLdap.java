@@ -7,9 +7,8 @@ import com.google.common.collect.Lists;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -20,8 +19,8 @@ final class OpenLdap implements AutoCloseable {
   private static final String MANAGER = "cn=manager,dc=test";
 
   private final Path dir;
-  private final int plainPort = freePort();
-  private final int tlsPort = freePort();
+  private final int plainPort = LocalPorts.reserve(1);
+  private final int tlsPort = LocalPorts.reserve(1);
   private final Process server;
 
   OpenLdap(Path dir) throws Exception {
@@ -79,12 +78,6 @@ final class OpenLdap implements AutoCloseable {
         "lib/" + System.getProperty("os.arch").replace("amd64", "x86_64") + "-linux-gnu";
     process.environment().put("LD_LIBRARY_PATH", HOME.resolve("usr").resolve(libraries).toString());
     return process.start();
-  }
-
-  private static int freePort() throws IOException {
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return free.getLocalPort();
-    }
   }
 
   @Override

@@ -3,9 +3,8 @@ package dev.lanternfish.acceptance.gateways;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ record RealServer(int port, AutoCloseable running) implements AutoCloseable {
         "openssl",
         "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=%1$s -addext subjectAltName=DNS:%1$s"
             .formatted(name));
-    int port = freePort();
+    int port = LocalPorts.reserve(1);
     Files.writeString(
         directory.resolve("nginx.conf"),
         NGINX_CONFIGURATION.formatted(port, behind.getAuthority()));
@@ -85,7 +84,7 @@ record RealServer(int port, AutoCloseable running) implements AutoCloseable {
     Path script = Path.of("src/test/resources/gateways/toy_model.py");
     Files.copy(script, directory.resolve(script.getFileName()));
     run(directory, "python", "toy_model.py toy.gguf");
-    int port = freePort();
+    int port = LocalPorts.reserve(1);
     String common = "--offline --no-webui --threads 1 -m toy.gguf --host 127.0.0.1 --port " + port;
     var server = new RealServer(port, start(directory, "llama-server", common + " " + options));
     try {
@@ -134,11 +133,5 @@ record RealServer(int port, AutoCloseable running) implements AutoCloseable {
         .redirectErrorStream(true)
         .redirectOutput(directory.resolve(program + ".log").toFile())
         .start();
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return free.getLocalPort();
-    }
   }
 }

@@ -3,8 +3,8 @@ package dev.lanternfish.acceptance.operations;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.acceptance.TestCluster;
-import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.LocalPorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -35,7 +35,7 @@ final class Prometheus implements AutoCloseable {
                             "lanternfish",
                             "static_configs",
                             List.of(Map.of("targets", targets)))))));
-    address = "127.0.0.1:" + ClusterShape.onFreePorts(dir, 1, 1).port();
+    address = "127.0.0.1:" + LocalPorts.reserve(1);
     log = dir.resolve("prometheus.log");
     process =
         new ProcessBuilder(
