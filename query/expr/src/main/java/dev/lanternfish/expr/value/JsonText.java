@@ -141,12 +141,17 @@ public final class JsonText {
 
   /** The text of the jsonb: keys sorted, the last of equal keys kept, numbers plain. */
   public static String normalize(String json) {
-    return read(json, parser -> print(parser, UnaryOperator.identity()));
-  }
+    return read(json, parser -> normalize(parser, JsonText::checkString));
+}
+
+/** The same of the value that a parser is at, with each string and key passed through a function. */
+public static String normalize(JsonParser parser, UnaryOperator<String> strings) throws IOException {
+return new Printer(parser, strings, UnaryOperator.identity()).print(0);
+}
 
   /** A text that is the same for all equal jsonb values. */
   public static String canonical(String json) {
-    return read(json, parser -> print(parser, BigDecimal::stripTrailingZeros));
+    return read(json, parser -> new Printer(parser, JsonText::checkString, BigDecimal::stripTrailingZeros).print(0));
   }
 
   /** The order of jsonb values. */
@@ -180,43 +185,48 @@ public final class JsonText {
     };
   }
 
-  private static String print(JsonParser parser, UnaryOperator<BigDecimal> numbers)
-      throws IOException {
+  private record Printer(JsonParser parser, UnaryOperator<String> strings, UnaryOperator<BigDecimal> numbers) {
+    String print(int depth) throws IOException {
     Effort.spend(2 * Effort.OBJECT_BYTES);
-    switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        Map<String, String> members = new TreeMap<>(KEY_ORDER);
-        while (parser.nextValue() != JsonToken.END_OBJECT) {
-          members.put(checkString(parser.currentName()), print(parser, numbers));
-        }
-        StringBuilder out = new StringBuilder("{");
-        members.forEach(
-            (key, value) ->
-                Texts.append(
-                    out.append(out.length() > 1 ? ", " : "").append(quote(key)).append(": "),
-                    value));
-        return out.append('}').toString();
-      }
-      case START_ARRAY -> {
-        StringBuilder out = new StringBuilder("[");
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          Texts.append(out.append(out.length() > 1 ? ", " : ""), print(parser, numbers));
-        }
-        return out.append(']').toString();
-      }
-      case VALUE_STRING -> {
-        return quote(checkString(parser.getText()));
-      }
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-        return numbers.apply(Decimals.parse(parser.getText())).toPlainString();
-      }
-      default -> {
-        return parser.getText();
-      }
+    if (depth >= MAX_DEPTH && parser.currentToken().isStructStart()) {
+      throw new StreamConstraintsException("nested too deeply");
     }
-  }
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> object(depth + 1);
+      case START_ARRAY -> array(depth + 1);
+      case VALUE_STRING -> quote(strings.apply(parser.getText()));
+      case VALUE_NUMBER_INT -> parser.getText().equals("-0") ? "0" : parser.getText();
+      case VALUE_NUMBER_FLOAT -> numbers.apply(Decimals.parse(parser.getText())).toPlainString();
+      default -> parser.getText();
+    };
+    }
 
-  private static String checkString(String text) {
+    private String object(int depth) throws IOException {
+      Map<String, String> members = new TreeMap<>(KEY_ORDER);
+      for (String key; (key = parser.nextFieldName()) != null; ) {
+        parser.nextToken();
+        members.put(strings.apply(key), print(depth));
+      }
+      long length = 2;
+      for (Map.Entry<String, String> member : members.entrySet()) {
+        length += member.getKey().length() + member.getValue().length() + "\"\": , ".length();
+      }
+      Effort.spend(3 * length);
+      StringBuilder out = new StringBuilder(Texts.checkLength(length)).append('{');
+      members.forEach((key, value) -> out.append(out.length() > 1 ? ", " : "").append(quote(key)).append(": ").append(value));
+      return out.append('}').toString();
+    }
+
+    private String array(int depth) throws IOException {
+      StringBuilder out = new StringBuilder("[");
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        Texts.append(out.append(out.length() > 1 ? ", " : ""), print(depth));
+      }
+      return out.append(']').toString();
+    }
+}
+
+private static String checkString(String text) {
     if (text.indexOf(0) >= 0) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");

@@ -23,6 +23,7 @@ public final class CatalogSnapshot {
     @JsonProperty private final long version;
     @JsonProperty private final JsonNode value;
     private int bytes;
+private volatile @Nullable Object decoded;
 
     @JsonCreator
     Versioned(@JsonProperty("version") long version, @JsonProperty("value") JsonNode value) {
@@ -38,7 +39,16 @@ public final class CatalogSnapshot {
       return value;
     }
 
-    /** The value's length as JSON. */
+    /** Every statement reads the same few entries, so each is decoded once. */
+<T> T as(Class<T> type) {
+Object known = decoded;
+if (known != null && known.getClass() == type) { return type.cast(known); }
+T fresh = Json.MAPPER.convertValue(value, type);
+decoded = fresh;
+return fresh;
+}
+
+/** The value's length as JSON. */
     int bytes() {
       if (bytes == 0) {
         bytes = Json.write(value).length;
@@ -76,9 +86,10 @@ public final class CatalogSnapshot {
     return entries.containsKey(key);
   }
 
-  public <T> Optional<T> get(String key, Class<T> type) {
+  /** All readers share the value, so none may change it. */
+public <T> Optional<T> get(String key, Class<T> type) {
     return Optional.ofNullable(entries.get(key))
-        .map(found -> Json.MAPPER.convertValue(found.value(), type));
+        .map(found -> found.as(type));
   }
 
   /** The values whose keys start with the prefix, by the rest of the key. */

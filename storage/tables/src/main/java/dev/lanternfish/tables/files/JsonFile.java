@@ -1,4 +1,5 @@
 package dev.lanternfish.tables.files;
+import dev.lanternfish.expr.value.JsonText;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -44,20 +45,16 @@ final class JsonFile implements TextFile {
 
   private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
 
-  /** An escaped zero, or an escaped backslash that must not be taken for the start of one. */
-  private static final Pattern ESCAPES = Pattern.compile("\\\\(?:\\\\|u0000)");
-
   private final JsonParser parser;
-  private final CharArrayWriter copy = new CharArrayWriter();
-  private final JsonGenerator copier;
+  
   private final TextOptions options;
   private long line;
 
   JsonFile(InputStream input, TextOptions options) {
     this.options = options;
     try {
-      parser = MAPPER.createParser(options.decode(input));
-      copier = MAPPER.createGenerator(copy).setRootValueSeparator(null);
+      // Jackson reads bytes faster than characters, and knows the byte-order marks.
+parser = options.has("encoding") ? MAPPER.createParser(options.decode(input)) : MAPPER.createParser(input);
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -139,14 +136,10 @@ final class JsonFile implements TextFile {
   private String field(Column column) throws IOException {
     Kind kind = column.type().kind();
     if (kind == Kind.JSONB) {
-      String json = json();
-      return storable(
-          json.contains("\\u0000")
-              ? ESCAPES
-                  .matcher(json)
-                  .replaceAll(escape -> escape.group().length() > 2 ? "\uFFFD" : "$0")
-              : json);
-    }
+      try { return JsonText.normalize(parser, JsonFile::storable); } catch (SqlException e) {
+throw new SqlException(e.state(), "line %d, column \"%s\": %s".formatted(line, column.name(), e.getMessage()), e);
+}
+}
     boolean textual = parser.hasToken(JsonToken.VALUE_STRING);
     boolean quoted = Category.of(column.type()) != Category.NUMBER && kind != Kind.BOOLEAN;
     if (kind != Kind.TEXT && textual != quoted) {
@@ -155,23 +148,7 @@ final class JsonFile implements TextFile {
           "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
               .formatted(line, column.name(), column.type()));
     }
-    return storable(parser.currentToken().isScalarValue() ? parser.getText() : json());
-  }
-
-  private String json() throws IOException {
-    copy.reset();
-    int depth = 0;
-    do {
-      JsonToken token = parser.currentToken();
-      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-      if (token.isNumeric()) {
-        copier.writeNumber(parser.getText());
-      } else {
-        copier.copyCurrentEvent(parser);
-      }
-    } while (depth > 0 && parser.nextToken() != null);
-    copier.flush();
-    return copy.toString();
+    return storable(parser.currentToken().isScalarValue() ? parser.getText() : MAPPER.readTree(parser).toString());
   }
 
   /** JSON can escape a zero or half of a character, which text cannot hold. */

@@ -1,4 +1,5 @@
 package dev.lanternfish.tables.schema;
+import com.google.common.collect.MapMaker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,7 +27,9 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   /** A table property for each field id holds what Iceberg's schema cannot: the exact SQL type. */
   private static final String PROPERTY = "lanternfish.column.";
 
-  private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql) {}
+  private static final Map<TableMetadata, TableSchema> KNOWN = new MapMaker().weakKeys().makeMap();
+
+private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql) {}
 
   /** Numbers the fields as Iceberg does for a new table: columns first, then array elements. */
   public static TableSchema create(List<TableColumn> columns) {
@@ -41,6 +44,10 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   }
 
   public static TableSchema of(TableMetadata metadata) {
+return KNOWN.computeIfAbsent(metadata, TableSchema::read);
+}
+
+private static TableSchema read(TableMetadata metadata) {
     return new TableSchema(
         metadata.schema(),
         metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());
