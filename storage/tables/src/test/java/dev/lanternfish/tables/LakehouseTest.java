@@ -1,4 +1,8 @@
 package dev.lanternfish.tables;
+import dev.lanternfish.tables.TableColumn;
+import dev.lanternfish.tables.RestCatalog;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.PageSource;
 
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -122,17 +126,33 @@ class LakehouseTest {
         directory,
         """
         import pyarrow, pyarrow.parquet
-        for codec in 'lz4', 'brotli':
-            pyarrow.parquet.write_table(pyarrow.table({'id': [1]}), codec + '.parquet', compression=codec)""");
-    for (String codec : List.of("lz4", "brotli")) {
-      assertThatThrownBy(
-              () ->
-                  warehouse.read(warehouse.files("parquet", directory.resolve(codec + ".parquet"))))
-          .hasMessageMatching("(?i)the " + codec + ".* compression of .* is not supported");
-    }
+        pyarrow.parquet.write_table(pyarrow.table({'id': [1]}), 'a.parquet', compression='brotli')""");
+    assertThatThrownBy(() -> warehouse.read(warehouse.files("parquet", directory.resolve("a.parquet"))))
+          .hasMessageMatching("the BROTLI compression of .* is not supported");
   }
 
   @Test
+  void pyArrowsLz4IsReadInBothVersionsOfPage() throws Exception {
+    Python.run(
+        directory,
+        """
+        import pyarrow, pyarrow.parquet
+        ids = range(30000)
+        table = pyarrow.table({'id': ids, 'word': [f'w{i % 7}' if i % 3 else None for i in ids], 'tags': [[i] for i in ids]})
+        for version in '1.0', '2.0':
+            pyarrow.parquet.write_table(table, version + '.parquet', compression='lz4', data_page_version=version,
+                data_page_size=2000, row_group_size=12000, write_page_checksum=True)""");
+    for (String file : List.of("1.0.parquet", "2.0.parquet")) {
+      Scan scan = Warehouse.scanAll(warehouse.files("parquet", directory.resolve(file)), null);
+      assertThat(warehouse.read(scan))
+          .isEqualTo(LongStream.range(0, 30_000).mapToObj(id -> row(id, id % 3 == 0 ? null : "w" + id % 7, List.of(id))).toList());
+      try (PageSource stoppedEarly = warehouse.storage.open(scan, warehouse.storage.splits(scan).getFirst())) {
+        assertThat(stoppedEarly.next().getBlock(0).getPositionCount()).isPositive();
+      }
+    }
+  }
+
+@Test
   void deleteFilesRemoveOnlyOlderRows() {
     TableSchema schema = TableSchema.create(COLUMNS);
     ExternalTable table = new ExternalTable(store, schema);

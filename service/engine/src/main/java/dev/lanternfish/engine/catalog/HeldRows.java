@@ -1,4 +1,5 @@
 package dev.lanternfish.engine.catalog;
+import io.trino.spi.PageBuilder;
 
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.PageSink;
@@ -17,21 +18,23 @@ final class HeldRows {
   private static final long MAX_BYTES = 16 << 20;
 
   private final Table table;
-  private final List<Page> pages = new ArrayList<>();
-  private long bytes;
+  private final PageBuilder rows;
 
   HeldRows(Table table) {
     this.table = table;
+rows = new PageBuilder(table.columns().stream().map(column -> column.type().blockType()).toList());
   }
 
   /** Whether rows made for that table can join these. */
   boolean accepts(Table other) {
-    return bytes < MAX_BYTES && isSameAs(other);
+    return rows.getSizeInBytes() < MAX_BYTES && isSameAs(other);
   }
 
   void add(Page page) {
-    pages.add(page);
-    bytes += page.getRetainedSizeInBytes();
+    rows.declarePositions(page.getPositionCount());
+for (int column = 0; column < page.getChannelCount(); column++) {
+rows.getBlockBuilder(column).appendBlockRange(page.getBlock(column), 0, page.getPositionCount());
+}
   }
 
   void write(Transaction transaction, Storage storage) {
@@ -44,7 +47,7 @@ final class HeldRows {
                     new ConflictException(
                         "another transaction changed or dropped table \"" + table.name() + "\""));
     try (PageSink sink = storage.sink(now.writeTarget())) {
-      pages.forEach(sink::append);
+      sink.append(rows.build());
       transaction.append(now.name(), sink.finish());
     }
   }

@@ -1,4 +1,5 @@
 package dev.lanternfish.tables.files;
+import com.google.common.collect.ImmutableMap;
 import dev.lanternfish.expr.value.JsonText;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -45,7 +46,16 @@ final class JsonFile implements TextFile {
 
   private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
 
-  private final JsonParser parser;
+  /** By words of Jackson's message. */
+private static final Map<String, String> CAUSES = ImmutableMap.of(
+"Duplicate field", "a repeated key",
+"Non-standard token", "invalid JSON: NaN or Infinity, which must be null or a string,",
+"comment", "invalid JSON: a comment",
+"end-of-input", "invalid JSON: the file ends too early,",
+"Invalid UTF-8", "bytes that are not UTF-8, where the option encoding can name another,",
+"to start field name", "invalid JSON: a key without double quotes, or a comma before a closing brace,");
+
+private final JsonParser parser;
   
   private final TextOptions options;
   private long line;
@@ -194,10 +204,8 @@ throw new SqlException(e.state(), "line %d, column \"%s\": %s".formatted(line, c
     } catch (JsonProcessingException e) {
       // Jackson's own message may quote the input.
       String problem =
-          e instanceof StreamConstraintsException
-              ? "a value that is too long or too deeply nested"
-              : "invalid JSON, or a repeated key,";
-      throw Line.malformed(
+e instanceof StreamConstraintsException ? "a value that is too long or too deeply nested" : CAUSES.entrySet().stream().filter(cause -> e.getOriginalMessage().contains(cause.getKey())).map(Map.Entry::getValue).findFirst().orElse("invalid JSON");
+throw Line.malformed(
           parser.currentLocation().getLineNr(),
           problem + " near character " + parser.currentLocation().getColumnNr());
     } catch (IOException e) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetPageSource implements PageSource {
   private static final long PAGE_BYTES = 1 << 20;
   private static final int PAGE_ROWS = 8192;
-  private static final Set<String> MISSING_CODECS = Set.of("BROTLI", "LZ4_RAW");
+  private static final Set<String> MISSING_CODECS = Set.of("BROTLI");
 
   private final ScanSource.File file;
   private final Footer footer;
@@ -66,9 +66,10 @@ final class ParquetPageSource implements PageSource {
           ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());
       List<RowGroupInfo> infos = new ArrayList<>();
       for (BlockMetadata group : rowGroups) {
-        infos.add(
+group.columns().stream().filter(RawLz4::isUsedBy).forEach(source::frameAsHadoopLz4);
+infos.add(
             new RowGroupInfo(
-                PrunedBlockMetadata.createPrunedColumnsMetadata(group, source.getId(), descriptors),
+                PrunedBlockMetadata.createPrunedColumnsMetadata(RawLz4.relabel(group), source.getId(), descriptors),
                 group.fileRowCountOffset(),
                 Optional.empty()));
       }

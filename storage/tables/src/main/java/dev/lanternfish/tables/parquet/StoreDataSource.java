@@ -1,4 +1,7 @@
 package dev.lanternfish.tables.parquet;
+import java.util.HashSet;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
+import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +45,7 @@ final class StoreDataSource implements ParquetDataSource {
   private final ScanSource.File file;
   private final Optional<Checksums> checksums;
   private final RangeCache cache;
+private final Set<Long> rawLz4Starts = new HashSet<>();
 
   StoreDataSource(
       ObjectStore.Reader reader,
@@ -55,6 +59,10 @@ final class StoreDataSource implements ParquetDataSource {
     this.checksums = checksums;
     this.cache = cache;
   }
+
+  void frameAsHadoopLz4(ColumnChunkMetadata chunk) {
+rawLz4Starts.add(chunk.getStartingPos());
+}
 
   /** The Vector API unpacks bits no faster here, and is very slow until it is compiled. */
   static ParquetReaderOptions.Builder options() {
@@ -95,7 +103,10 @@ final class StoreDataSource implements ParquetDataSource {
         parts.values().stream().sorted(Comparator.comparingLong(Part::getDiskOffset)).toList());
     Map<K, ChunkedInputStream> streams = new HashMap<>();
     parts.asMap().forEach((chunk, own) -> streams.put(chunk, new ChunkedInputStream(own)));
-    return streams;
+    ranges.forEach((chunk, range) -> {
+if (rawLz4Starts.contains(range.offset())) { streams.compute(chunk, (_, raw) -> RawLz4.framed(requireNonNull(raw), range)); }
+});
+return streams;
   }
 
   private void joinNeighbours(List<Part> inFileOrder) {
