@@ -1,4 +1,5 @@
 package dev.lanternfish.expr;
+import java.util.function.BiFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -47,27 +48,19 @@ public final class Functions {
    * From its arguments, the rows of a set-returning function, made as they are asked for. Values
    * are in their {@link Values} form.
    */
-  public static Function<List<?>, Iterator<? extends List<?>>> rows(
+  public static BiFunction<List<Vector>, Integer, Iterator<? extends List<?>>> rows(
       String name, List<SqlType> types, StatementContext context) {
     Resolved resolved = Builtins.LIBRARY.resolve(name, types);
-    return arguments -> rows(resolved, types, arguments, context);
+    SqlType result = resolved.signature().result();
+    return (arguments, row) -> rows(resolved, new Row(new Kernel.Batch(arguments, row + 1, result, context), row));
   }
 
-  private static Iterator<? extends List<?>> rows(
-      Resolved resolved, List<SqlType> types, List<?> arguments, StatementContext context) {
-    if (resolved.signature().strict() && arguments.stream().anyMatch(Objects::isNull)) {
-      return Collections.emptyIterator();
+  private static Iterator<? extends List<?>> rows(Resolved resolved, Row arguments) {
+    for (int i = 0; resolved.signature().strict() && i < arguments.count(); i++) {
+      if (arguments.nullable(i) == null) { return Collections.emptyIterator(); }
     }
-    List<Vector> vectors =
-        IntStream.range(0, types.size())
-            .<Vector>mapToObj(i -> new ConstantVector(types.get(i), arguments.get(i), 1))
-            .toList();
-    Iterator<?> rows =
-        resolved
-            .as(SetFunction.class)
-            .apply(new Row(new Kernel.Batch(vectors, 1, resolved.signature().result(), context), 0))
-            .iterator();
-    return Iterators.transform(
+    Iterator<?> rows = resolved.as(SetFunction.class).apply(arguments).iterator();
+return Iterators.transform(
         rows,
         row ->
             resolved.signature().columns().size() == 1

@@ -1,4 +1,6 @@
 package dev.lanternfish.exec.stream;
+import dev.lanternfish.expr.vector.Vector;
+import java.util.function.BiFunction;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.Effort;
@@ -31,7 +33,7 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
   private static final long PAGE_BYTES = 1 << 20;
 
   private final Generate node;
-  private final List<Function<List<?>, Iterator<? extends List<?>>>> functions;
+  private final List<BiFunction<List<Vector>, Integer, Iterator<? extends List<?>>>> functions;
   private final PageProcessor arguments;
   private final PageBuilder generated;
 
@@ -70,7 +72,7 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
 
   private final class Expansion extends AbstractIterator<Page> {
     private final Page input;
-    private final Page argumentValues;
+    private final List<List<Vector>> argumentValues = new ArrayList<>();
     private final int maxRows;
     private List<Iterator<? extends List<?>>> sets = List.of();
     private int row = -1;
@@ -78,14 +80,14 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
 
     Expansion(Page page) {
       Block[] blocks = new Block[page.getChannelCount()];
-      Arrays.setAll(
-          blocks,
-          column ->
-              blanks.get(column) instanceof Block blank
-                  ? RunLengthEncodedBlock.create(blank, page.getPositionCount())
-                  : page.getBlock(column));
+      Arrays.setAll(blocks, i -> blanks.get(i) instanceof Block blank ? RunLengthEncodedBlock.create(blank, page.getPositionCount()) : page.getBlock(i));
       input = new Page(page.getPositionCount(), blocks);
-      argumentValues = arguments.process(page);
+      Page values = arguments.process(page);
+int column = 0;
+for (Generate.Function function : node.functions()) {
+argumentValues.add(new ArrayList<>());
+for (Expr argument : function.arguments()) { argumentValues.getLast().add(Vector.of(argument.type(), values.getBlock(column++))); }
+}
       long rowBytes = 1 + input.getSizeInBytes() / input.getPositionCount();
       maxRows = Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
     }
@@ -136,16 +138,9 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
     }
 
     private List<Iterator<? extends List<?>>> open() {
-      List<Iterator<? extends List<?>>> opened = new ArrayList<>();
-      int column = 0;
-      for (Generate.Function function : node.functions()) {
-        List<@Nullable Object> values = new ArrayList<>();
-        for (Expr argument : function.arguments()) {
-          values.add(Values.read(argument.type(), argumentValues.getBlock(column++), row));
-        }
-        opened.add(functions.get(opened.size()).apply(values));
-      }
-      return opened;
+      List<Iterator<? extends List<?>>> opened = new ArrayList<>(functions.size());
+for (List<Vector> values : argumentValues) { opened.add(functions.get(opened.size()).apply(values, row)); }
+return opened;
     }
 
     private void writeRow() {

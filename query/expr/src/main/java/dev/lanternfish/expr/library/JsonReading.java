@@ -1,4 +1,5 @@
 package dev.lanternfish.expr.library;
+import com.google.common.collect.Lists;
 
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.Effort;
@@ -67,7 +68,7 @@ final class JsonReading {
           "J_array_elements(J) value:J", row -> parts(row, Shape.ARRAY).stream().map(Part::json));
       addSet.accept(
           "J_array_elements_text(J) value:text",
-          row -> parts(row, Shape.ARRAY).stream().map(Part::json).map(JsonText::unquote));
+          row -> Arrays.stream(Lists.transform(parts(row, Shape.ARRAY), part -> JsonText.unquote(part.json())).toArray()));
       addSet.accept(
           "J_object_keys(J) text", row -> parts(row, Shape.OBJECT).stream().map(Part::key));
       addSet.accept(
@@ -192,9 +193,7 @@ final class JsonReading {
       Effort.spend(2 * Effort.OBJECT_BYTES);
       if (shape == Shape.OBJECT) {
         keys.add(part.key());
-      } else if (JsonText.shape(part.value()) == Shape.STRING) {
-        keys.add(JsonText.unquote(part.value()));
-      }
+      } else if (part.isString()) { keys.add(part.string()); }
     }
     return keys;
   }

@@ -51,7 +51,8 @@ public final class JsonCursor {
 
   /** Empty for an array's element. */
   public String key() {
-    return object ? JsonText.decode(json.substring(keyStart, keyEnd)) : "";
+    if (!object) { return ""; }
+return keyIsEscaped ? JsonText.decode(json.substring(keyStart, keyEnd)) : json.substring(keyStart + 1, keyEnd - 1);
   }
 
   public boolean hasKey(String key) {
@@ -63,7 +64,16 @@ public final class JsonCursor {
             : length == key.length() && json.startsWith(key, keyStart + 1);
   }
 
-  /** As it is written. */
+  public boolean isString() {
+return json.charAt(start) == '"';
+}
+
+/** The contents of a value that is a string. */
+public String string() {
+return escaped ? JsonText.decode(value()) : json.substring(start + 1, end - 1);
+}
+
+/** As it is written. */
   public String value() {
     return json.substring(start, end);
   }

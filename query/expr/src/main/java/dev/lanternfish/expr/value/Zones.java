@@ -1,4 +1,5 @@
 package dev.lanternfish.expr.value;
+import java.util.List;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
@@ -32,7 +33,7 @@ public final class Zones {
       return REGIONS.get(key);
     }
     // These few abbreviations also name zones. IST, say, would leave the country to a guess.
-    if (NAMED.containsKey(key) && !key.matches("utc|z|est|mst|hst")) {
+    if (NAMED.containsKey(key) && !List.of("utc", "z", "est", "mst", "hst").contains(key)) {
       throw unknown();
     }
     return ofArgument(name);

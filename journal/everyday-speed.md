@@ -1,0 +1,3 @@
+# Everyday SQL: measure first, then the worst gap
+
+Issue-free summary placeholder
