@@ -13,7 +13,7 @@ value of an `IN`, set-returning functions, `to_date`, an overflow, a nested scal
 | **Give the subquery no rows** | Each of its scans is semi-joined with the first outer row that needs it, under a barrier. No term changes |
 
 The price is a second reading of the outer rows, up to the first that needs the subquery. It is paid only under a guard, and only if the
-subquery has something that can fail.
+subquery has something that can fail. A `WHERE` counts as a guard where it is on one table, and the subquery divides or parses text.
 
 ## Joins on alternatives
 
