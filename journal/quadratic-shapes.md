@@ -30,11 +30,12 @@ With `small_table_rows = 0` these rules apply to any size, so the random queries
 ## Looking for others
 
 `GrowthBench` runs the random queries on tables of up to 3,600 and 36,000 rows. Of the first 400, PostgreSQL's time grew at most 20 times for 327, and
-ours grew more, or passed 5 s, for 10 of those. We had expected joins; eight were work that did not need doing.
+ours grew more, or passed 5 s, for 10 of those. We had expected joins; most were work that did not need doing. Five remain.
 
 | Kind | Queries | Now |
 |---|--:|---|
-| A subquery sorted or made distinct on outer values only | 5 | the key is dropped, and the first rows settle it |
+| A subquery sorted on outer values only | 2 | the key is dropped, and the first rows settle it |
 | `WHERE false` beside a subquery, which still ran | 2 | a join with no left rows is none |
 | A constant `IN` a subquery, asked for each row | 1 | asked once |
-| A `HAVING` on outer values only; an `OR` whose arm is an inequality on one side | 2 | unchanged: the first is for each outer row, and the second's result is itself quadratic |
+| A subquery that reads a table for each outer row, but whose value, or `HAVING`, depends on the outer row alone | 4 | unchanged |
+| An `OR` with an arm that most rows pass | 1 | unchanged: the join's own result is quadratic |

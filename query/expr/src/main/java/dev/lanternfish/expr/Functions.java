@@ -1,5 +1,4 @@
 package dev.lanternfish.expr;
-import java.util.function.BiFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,16 +13,13 @@ import dev.lanternfish.expr.function.Resolved;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.SetFunction;
 import dev.lanternfish.expr.library.Builtins;
-import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in functions and operators, under PostgreSQL's names and its rules for overloads. */
@@ -52,15 +48,18 @@ public final class Functions {
       String name, List<SqlType> types, StatementContext context) {
     Resolved resolved = Builtins.LIBRARY.resolve(name, types);
     SqlType result = resolved.signature().result();
-    return (arguments, row) -> rows(resolved, new Row(new Kernel.Batch(arguments, row + 1, result, context), row));
+    return (arguments, row) ->
+        rows(resolved, new Row(new Kernel.Batch(arguments, row + 1, result, context), row));
   }
 
   private static Iterator<? extends List<?>> rows(Resolved resolved, Row arguments) {
     for (int i = 0; resolved.signature().strict() && i < arguments.count(); i++) {
-      if (arguments.nullable(i) == null) { return Collections.emptyIterator(); }
+      if (arguments.nullable(i) == null) {
+        return Collections.emptyIterator();
+      }
     }
     Iterator<?> rows = resolved.as(SetFunction.class).apply(arguments).iterator();
-return Iterators.transform(
+    return Iterators.transform(
         rows,
         row ->
             resolved.signature().columns().size() == 1

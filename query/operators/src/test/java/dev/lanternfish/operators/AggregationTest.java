@@ -77,15 +77,30 @@ class AggregationTest {
   @EnumSource
   void aPercentileIsSelectedInMemoryAndElseSorted(Memory memory) {
     List<SqlType> types = List.of(SqlType.TEXT, SqlType.BIGINT, SqlType.DOUBLE);
-    List<List<Object>> rows = rows(150_001, 1).stream().map(row -> row(null, row.get(1), 0.5)).toList();
-    AggregateCall median = new AggregateCall("percentile_disc", List.of(1, 2), types.subList(1, 3), false, null, List.of(new SortKey(1, false, false)), SqlType.BIGINT, SqlType.BIGINT);
+    List<List<Object>> rows =
+        rows(150_001, 1).stream().map(row -> row(null, row.get(1), 0.5)).toList();
+    AggregateCall median =
+        new AggregateCall(
+            "percentile_disc",
+            List.of(1, 2),
+            types.subList(1, 3),
+            false,
+            null,
+            List.of(new SortKey(1, false, false)),
+            SqlType.BIGINT,
+            SqlType.BIGINT);
     assertSameRows(
-        tasks.run(new Aggregate(tasks.input(types, rows), Aggregate.Step.SINGLE, List.of(), List.of(median)), memory, dir),
+        tasks.run(
+            new Aggregate(
+                tasks.input(types, rows), Aggregate.Step.SINGLE, List.of(), List.of(median)),
+            memory,
+            dir),
         List.of(row(rows.stream().map(row -> (Long) row.get(1)).sorted().toList().get(75_000))));
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
   }
 
-@Test void noValueIsMistakenForNullOrForAnother() {
+  @Test
+  void noValueIsMistakenForNullOrForAnother() {
     List<List<Object>> keys = new ArrayList<>(List.of(row((Object) null)));
     for (long high : List.of(0L, 1L, -1L, 0x8000_0000L, 0x8000_0001L)) {
       LongStream.of(0, 1, 0x7FFF_FFFFL, 0xFFFF_FFFFL, 0x85EB_CA6BL)

@@ -1,8 +1,4 @@
 package dev.lanternfish.tables;
-import dev.lanternfish.tables.TableColumn;
-import dev.lanternfish.tables.RestCatalog;
-import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.PageSource;
 
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -127,8 +123,9 @@ class LakehouseTest {
         """
         import pyarrow, pyarrow.parquet
         pyarrow.parquet.write_table(pyarrow.table({'id': [1]}), 'a.parquet', compression='brotli')""");
-    assertThatThrownBy(() -> warehouse.read(warehouse.files("parquet", directory.resolve("a.parquet"))))
-          .hasMessageMatching("the BROTLI compression of .* is not supported");
+    assertThatThrownBy(
+            () -> warehouse.read(warehouse.files("parquet", directory.resolve("a.parquet"))))
+        .hasMessageMatching("the BROTLI compression of .* is not supported");
   }
 
   @Test
@@ -145,14 +142,18 @@ class LakehouseTest {
     for (String file : List.of("1.0.parquet", "2.0.parquet")) {
       Scan scan = Warehouse.scanAll(warehouse.files("parquet", directory.resolve(file)), null);
       assertThat(warehouse.read(scan))
-          .isEqualTo(LongStream.range(0, 30_000).mapToObj(id -> row(id, id % 3 == 0 ? null : "w" + id % 7, List.of(id))).toList());
-      try (PageSource stoppedEarly = warehouse.storage.open(scan, warehouse.storage.splits(scan).getFirst())) {
+          .isEqualTo(
+              LongStream.range(0, 30_000)
+                  .mapToObj(id -> row(id, id % 3 == 0 ? null : "w" + id % 7, List.of(id)))
+                  .toList());
+      try (PageSource stoppedEarly =
+          warehouse.storage.open(scan, warehouse.storage.splits(scan).getFirst())) {
         assertThat(stoppedEarly.next().getBlock(0).getPositionCount()).isPositive();
       }
     }
   }
 
-@Test
+  @Test
   void deleteFilesRemoveOnlyOlderRows() {
     TableSchema schema = TableSchema.create(COLUMNS);
     ExternalTable table = new ExternalTable(store, schema);

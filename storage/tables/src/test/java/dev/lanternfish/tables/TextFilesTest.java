@@ -73,12 +73,22 @@ class TextFilesTest {
   }
 
   @ParameterizedTest
-@CsvSource(delimiter = '|', value = {"{\"a\": NaN}|NaN", "{\"a\": 1,}|a comma", "// rows|a comment", "{\"a\": [1|ends too early", "{\"a\": 1, \"a\": 2}|repeated key"})
-void invalidJsonIsRefusedWithItsCause(String content, String cause) {
-assertFails(() -> source("json", content, Map.of()), SqlState.BAD_COPY_FILE_FORMAT, "line 1", cause);
-}
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"a\": NaN}|NaN",
+        "{\"a\": 1,}|a comma",
+        "// rows|a comment",
+        "{\"a\": [1|ends too early",
+        "{\"a\": 1, \"a\": 2}|repeated key"
+      })
+  void invalidJsonIsRefusedWithItsCause(String content, String cause) {
+    assertFails(
+        () -> source("json", content, Map.of()), SqlState.BAD_COPY_FILE_FORMAT, "line 1", cause);
+  }
 
-@Test void aFirstLineOfDataIsNotTakenForAHeader() throws IOException {
+  @Test
+  void aFirstLineOfDataIsNotTakenForAHeader() throws IOException {
     assertFails(
         () -> source("csv", "1,a\n2,b\n", Map.of()),
         SqlState.BAD_COPY_FILE_FORMAT,

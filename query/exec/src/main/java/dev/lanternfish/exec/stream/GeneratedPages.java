@@ -1,6 +1,4 @@
 package dev.lanternfish.exec.stream;
-import dev.lanternfish.expr.vector.Vector;
-import java.util.function.BiFunction;
 
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.Effort;
@@ -11,6 +9,7 @@ import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.Functions;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.expr.vector.Blocks;
+import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.plan.Generate;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -80,14 +80,21 @@ public final class GeneratedPages implements Function<Page, Iterator<Page>> {
 
     Expansion(Page page) {
       Block[] blocks = new Block[page.getChannelCount()];
-      Arrays.setAll(blocks, i -> blanks.get(i) instanceof Block blank ? RunLengthEncodedBlock.create(blank, page.getPositionCount()) : page.getBlock(i));
+      Arrays.setAll(
+          blocks,
+          i ->
+              blanks.get(i) instanceof Block blank
+                  ? RunLengthEncodedBlock.create(blank, page.getPositionCount())
+                  : page.getBlock(i));
       input = new Page(page.getPositionCount(), blocks);
       Page values = arguments.process(page);
-int column = 0;
-for (Generate.Function function : node.functions()) {
-argumentValues.add(new ArrayList<>());
-for (Expr argument : function.arguments()) { argumentValues.getLast().add(Vector.of(argument.type(), values.getBlock(column++))); }
-}
+      int column = 0;
+      for (Generate.Function function : node.functions()) {
+        argumentValues.add(new ArrayList<>());
+        for (Expr argument : function.arguments()) {
+          argumentValues.getLast().add(Vector.of(argument.type(), values.getBlock(column++)));
+        }
+      }
       long rowBytes = 1 + input.getSizeInBytes() / input.getPositionCount();
       maxRows = Math.clamp(PAGE_BYTES / rowBytes, 1, PAGE_ROWS);
     }
@@ -139,8 +146,10 @@ for (Expr argument : function.arguments()) { argumentValues.getLast().add(Vector
 
     private List<Iterator<? extends List<?>>> open() {
       List<Iterator<? extends List<?>>> opened = new ArrayList<>(functions.size());
-for (List<Vector> values : argumentValues) { opened.add(functions.get(opened.size()).apply(values, row)); }
-return opened;
+      for (List<Vector> values : argumentValues) {
+        opened.add(functions.get(opened.size()).apply(values, row));
+      }
+      return opened;
     }
 
     private void writeRow() {

@@ -57,7 +57,7 @@ final class FloatSum extends Sum {
 
   @Override
   Object mean(int group) {
-    return sums.total(group) / counts[group];
+    return (sums.total(group) + 0.0) / counts[group];
   }
 
   @Override

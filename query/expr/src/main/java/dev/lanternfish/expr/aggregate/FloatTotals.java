@@ -5,6 +5,7 @@ import io.airlift.slice.SliceInput;
 import io.airlift.slice.SliceOutput;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,10 @@ final class FloatTotals {
   private long restBytes;
 
   void growTo(int count) {
+    int old = parts.length;
     parts = DoubleArrays.grow(parts, 2 * count);
+    // Only this zero leaves every term as it is, the negative zero too.
+    Arrays.fill(parts, old, parts.length, -0.0);
   }
 
   void add(int index, double value) {
@@ -66,11 +70,15 @@ final class FloatTotals {
   double total(int index) {
     return hasRest(index)
         ? rest(index).rounded(parts[2 * index], parts[2 * index + 1])
-        : Floats.check(parts[2 * index] + parts[2 * index + 1], false, true);
+        : Floats.check(parts[2 * index] + low(index), false, true);
+  }
+
+  private double low(int index) {
+    return parts[2 * index + 1] == 0 ? -0.0 : parts[2 * index + 1];
   }
 
   void save(int index, SliceOutput out) {
-    out.appendDouble(parts[2 * index]).appendDouble(parts[2 * index + 1]);
+    out.appendDouble(parts[2 * index]).appendDouble(low(index));
     out.writeBoolean(hasRest(index));
     if (hasRest(index)) {
       rest(index).save(out);

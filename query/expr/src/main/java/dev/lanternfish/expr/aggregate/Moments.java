@@ -35,28 +35,30 @@ final class Moments implements Fold.Mergeable {
   @Override
   public long add(List<Vector> arguments, int row) {
     Vector ys = arguments.getFirst();
-Vector xs = arguments.getLast();
-if (isNull(ys, row) || isNull(xs, row)) { return 0; }
-double x = Double.longBitsToDouble(xs.longs()[row]);
-n++;
-sums[0].add(x);
-sums[1].addProduct(x, x);
-if (sums.length > 2) {
-double y = Double.longBitsToDouble(ys.longs()[row]);
-sums[2].add(y);
-sums[3].addProduct(y, y);
-sums[4].addProduct(x, y);
-}
-// The sums soon stop growing.
-return Long.bitCount(n) == 1 ? grownBytes() : 0;
-}
+    Vector xs = arguments.getLast();
+    if (isNull(ys, row) || isNull(xs, row)) {
+      return 0;
+    }
+    double x = Double.longBitsToDouble(xs.longs()[row]);
+    n++;
+    sums[0].add(x);
+    sums[1].addProduct(x, x);
+    if (sums.length > 2) {
+      double y = Double.longBitsToDouble(ys.longs()[row]);
+      sums[2].add(y);
+      sums[3].addProduct(y, y);
+      sums[4].addProduct(x, y);
+    }
+    // The sums soon stop growing.
+    return Long.bitCount(n) == 1 ? grownBytes() : 0;
+  }
 
-private static boolean isNull(Vector column, int row) {
-boolean[] nulls = column.nulls();
-return nulls != null && nulls[row];
-}
+  private static boolean isNull(Vector column, int row) {
+    boolean[] nulls = column.nulls();
+    return nulls != null && nulls[row];
+  }
 
-private long grownBytes() {
+  private long grownBytes() {
     long before = bytes;
     bytes = 0;
     for (LongAccumulator sum : sums) {

@@ -1,5 +1,4 @@
 package dev.lanternfish.expr.library;
-import com.google.common.collect.Lists;
 
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.Effort;
@@ -15,6 +14,7 @@ import dev.lanternfish.expr.value.JsonCursor;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looking into json and jsonb. */
@@ -66,9 +67,7 @@ final class JsonReading {
           (declaration, function) -> library.addSet(declaration.replace("J", type), function);
       addSet.accept(
           "J_array_elements(J) value:J", row -> parts(row, Shape.ARRAY).stream().map(Part::json));
-      addSet.accept(
-          "J_array_elements_text(J) value:text",
-          row -> Arrays.stream(Lists.transform(parts(row, Shape.ARRAY), part -> JsonText.unquote(part.json())).toArray()));
+      addSet.accept("J_array_elements_text(J) value:text", row -> texts(parts(row, Shape.ARRAY)));
       addSet.accept(
           "J_object_keys(J) text", row -> parts(row, Shape.OBJECT).stream().map(Part::key));
       addSet.accept(
@@ -97,6 +96,13 @@ final class JsonReading {
     Map.of("jsonb_exists", "?", "jsonb_exists_any", "?|", "jsonb_exists_all", "?&")
         .forEach(library::alias);
     library.add("jsonb_contains(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
+  }
+
+  /** A stream with no steps is much cheaper to read one value at a time. */
+  private static Stream<@Nullable String> texts(List<Part> parts) {
+    List<@Nullable String> texts = new ArrayList<>(parts.size());
+    parts.forEach(part -> texts.add(JsonText.unquote(part.json())));
+    return texts.stream();
   }
 
   private static boolean isJson(String text, String wanted) {
@@ -193,7 +199,9 @@ final class JsonReading {
       Effort.spend(2 * Effort.OBJECT_BYTES);
       if (shape == Shape.OBJECT) {
         keys.add(part.key());
-      } else if (part.isString()) { keys.add(part.string()); }
+      } else if (part.isString()) {
+        keys.add(part.string());
+      }
     }
     return keys;
   }

@@ -51,8 +51,12 @@ public final class JsonCursor {
 
   /** Empty for an array's element. */
   public String key() {
-    if (!object) { return ""; }
-return keyIsEscaped ? JsonText.decode(json.substring(keyStart, keyEnd)) : json.substring(keyStart + 1, keyEnd - 1);
+    if (!object) {
+      return "";
+    }
+    return keyIsEscaped
+        ? JsonText.decode(json.substring(keyStart, keyEnd))
+        : json.substring(keyStart + 1, keyEnd - 1);
   }
 
   public boolean hasKey(String key) {
@@ -65,15 +69,15 @@ return keyIsEscaped ? JsonText.decode(json.substring(keyStart, keyEnd)) : json.s
   }
 
   public boolean isString() {
-return json.charAt(start) == '"';
-}
+    return json.charAt(start) == '"';
+  }
 
-/** The contents of a value that is a string. */
-public String string() {
-return escaped ? JsonText.decode(value()) : json.substring(start + 1, end - 1);
-}
+  /** The contents of a value that is a string. */
+  public String string() {
+    return escaped ? JsonText.decode(value()) : json.substring(start + 1, end - 1);
+  }
 
-/** As it is written. */
+  /** As it is written. */
   public String value() {
     return json.substring(start, end);
   }

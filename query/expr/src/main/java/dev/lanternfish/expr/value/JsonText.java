@@ -142,16 +142,22 @@ public final class JsonText {
   /** The text of the jsonb: keys sorted, the last of equal keys kept, numbers plain. */
   public static String normalize(String json) {
     return read(json, parser -> normalize(parser, JsonText::checkString));
-}
+  }
 
-/** The same of the value that a parser is at, with each string and key passed through a function. */
-public static String normalize(JsonParser parser, UnaryOperator<String> strings) throws IOException {
-return new Printer(parser, strings, UnaryOperator.identity()).print(0);
-}
+  /**
+   * The same of the value that a parser is at, with each string and key passed through a function.
+   */
+  public static String normalize(JsonParser parser, UnaryOperator<String> strings)
+      throws IOException {
+    return new Printer(parser, strings, UnaryOperator.identity()).print(0);
+  }
 
   /** A text that is the same for all equal jsonb values. */
   public static String canonical(String json) {
-    return read(json, parser -> new Printer(parser, JsonText::checkString, BigDecimal::stripTrailingZeros).print(0));
+    return read(
+        json,
+        parser ->
+            new Printer(parser, JsonText::checkString, BigDecimal::stripTrailingZeros).print(0));
   }
 
   /** The order of jsonb values. */
@@ -185,20 +191,21 @@ return new Printer(parser, strings, UnaryOperator.identity()).print(0);
     };
   }
 
-  private record Printer(JsonParser parser, UnaryOperator<String> strings, UnaryOperator<BigDecimal> numbers) {
+  private record Printer(
+      JsonParser parser, UnaryOperator<String> strings, UnaryOperator<BigDecimal> numbers) {
     String print(int depth) throws IOException {
-    Effort.spend(2 * Effort.OBJECT_BYTES);
-    if (depth >= MAX_DEPTH && parser.currentToken().isStructStart()) {
-      throw new StreamConstraintsException("nested too deeply");
-    }
-    return switch (parser.currentToken()) {
-      case START_OBJECT -> object(depth + 1);
-      case START_ARRAY -> array(depth + 1);
-      case VALUE_STRING -> quote(strings.apply(parser.getText()));
-      case VALUE_NUMBER_INT -> parser.getText().equals("-0") ? "0" : parser.getText();
-      case VALUE_NUMBER_FLOAT -> numbers.apply(Decimals.parse(parser.getText())).toPlainString();
-      default -> parser.getText();
-    };
+      Effort.spend(2 * Effort.OBJECT_BYTES);
+      if (depth >= MAX_DEPTH && parser.currentToken().isStructStart()) {
+        throw new StreamConstraintsException("nested too deeply");
+      }
+      return switch (parser.currentToken()) {
+        case START_OBJECT -> object(depth + 1);
+        case START_ARRAY -> array(depth + 1);
+        case VALUE_STRING -> quote(strings.apply(parser.getText()));
+        case VALUE_NUMBER_INT -> parser.getText().equals("-0") ? "0" : parser.getText();
+        case VALUE_NUMBER_FLOAT -> numbers.apply(Decimals.parse(parser.getText())).toPlainString();
+        default -> parser.getText();
+      };
     }
 
     private String object(int depth) throws IOException {
@@ -213,7 +220,12 @@ return new Printer(parser, strings, UnaryOperator.identity()).print(0);
       }
       Effort.spend(3 * length);
       StringBuilder out = new StringBuilder(Texts.checkLength(length)).append('{');
-      members.forEach((key, value) -> out.append(out.length() > 1 ? ", " : "").append(quote(key)).append(": ").append(value));
+      members.forEach(
+          (key, value) ->
+              out.append(out.length() > 1 ? ", " : "")
+                  .append(quote(key))
+                  .append(": ")
+                  .append(value));
       return out.append('}').toString();
     }
 
@@ -224,9 +236,9 @@ return new Printer(parser, strings, UnaryOperator.identity()).print(0);
       }
       return out.append(']').toString();
     }
-}
+  }
 
-private static String checkString(String text) {
+  private static String checkString(String text) {
     if (text.indexOf(0) >= 0) {
       throw new SqlException(
           SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");

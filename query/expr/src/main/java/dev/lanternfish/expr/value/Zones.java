@@ -1,11 +1,11 @@
 package dev.lanternfish.expr.value;
-import java.util.List;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.core.SqlException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;

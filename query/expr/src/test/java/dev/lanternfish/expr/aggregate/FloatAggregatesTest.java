@@ -74,6 +74,13 @@ class FloatAggregatesTest {
     assertThat((Double) shuffled("var_pop", SqlType.DOUBLE, List.of(1 / 0.0, 1.0))).isNaN();
   }
 
+  @Test
+  void aSumIsNegativeZeroOnlyIfEveryTermIs() {
+    assertThat(shuffled("sum", SqlType.DOUBLE, List.of(-0.0, -0.0, -0.0))).hasToString("-0.0");
+    assertThat(shuffled("sum", SqlType.DOUBLE, List.of(-0.0, 0.0, -0.0))).hasToString("0.0");
+    assertThat(shuffled("sum", SqlType.DOUBLE, List.of(-0.0, 1.0, -1.0))).hasToString("0.0");
+  }
+
   /** A sliding window merges each state into the next, thousands deep. */
   @Test
   void aStateDoesNotGrowWithItsMerges() {

@@ -109,11 +109,11 @@ public final class SubqueriesToJoins {
       if (early.isPresent()) {
         input = early.get();
       } else if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
-        filterBy(JoinKind.SEMI, any);
+        joinAny(JoinKind.SEMI, own(any, Map.of(), List.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any
           && any.kind() == Term.Subquery.Kind.ANY
           && Logic.isTwoValued(any.value())) {
-        filterBy(JoinKind.ANTI, any);
+        joinAny(JoinKind.ANTI, own(any, Map.of(), List.of()), null, List.of());
       } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
         notIn(any);
       } else {
@@ -123,11 +123,7 @@ public final class SubqueriesToJoins {
     }
   }
 
-  private void filterBy(JoinKind kind, Term.Subquery any) {
-joinAny(kind, onlyIfNeeded(own(any, Map.of(), List.of()), any.kind(), List.of()), null, List.of());
-}
-
-/** Tests a left join's left rows first, so that those it drops cost the join no call. */
+  /** Tests a left join's left rows first, so that those it drops cost the join no call. */
   private static Optional<Rel> beforeCostlyJoin(Term conjunct, Rel rel) {
     if (rel instanceof Rel.Filter filter && !Terms.isAnchored(filter.condition())) {
       return beforeCostlyJoin(conjunct, filter.input()).map(rows -> Rels.withInput(filter, rows));
@@ -222,7 +218,9 @@ joinAny(kind, onlyIfNeeded(own(any, Map.of(), List.of()), any.kind(), List.of())
   /** A subquery's rows are read in any case, so if they can make it fail they wait for a need. */
   private Query onlyIfNeeded(Query query, Term.Subquery.Kind kind, List<Term> guard) {
     List<Term> cheap = cheap(guard);
-    if ((cheap.isEmpty() && !isFilteredScan(input)) || query.rel().equals(Rel.ONE_ROW) || Rels.hasCalls(query.rel())) {
+    if ((cheap.isEmpty() && !isFilteredScan(input))
+        || query.rel().equals(Rel.ONE_ROW)
+        || Rels.hasCalls(query.rel())) {
       return query;
     }
     // A scalar's value is computed by the outer rows that need it.
@@ -230,8 +228,10 @@ joinAny(kind, onlyIfNeeded(own(any, Map.of(), List.of()), any.kind(), List.of())
         kind == Term.Subquery.Kind.SCALAR
             ? query.rel()
             : Rels.compute(query.rel(), ownParts(query.outputs().getFirst(), query.rel()));
-    // Under a mere WHERE, a second look at the outer rows is worth only the errors that queries guard.
-if (!Gate.isNeededFor(whole) || (cheap.isEmpty() && !Rels.anyTerm(whole, Terms::needsItsGuard))) {
+    // Under a mere WHERE, a second look at the outer rows is worth only the errors that queries
+    // guard.
+    if (!Gate.isNeededFor(whole)
+        || (cheap.isEmpty() && !Rels.anyTerm(whole, Terms::needsItsGuard))) {
       return query;
     }
     if (!Sharing.canCopy(needing(cheap))) {
@@ -245,11 +245,20 @@ if (!Gate.isNeededFor(whole) || (cheap.isEmpty() && !Rels.anyTerm(whole, Terms::
   }
 
   private static boolean isFilteredScan(Rel rel) {
-List<Rel> nodes = Rels.nodes(rel);
-return nodes.stream().anyMatch(Rel.Filter.class::isInstance) && nodes.stream().allMatch(node -> node instanceof Rel.Filter || node instanceof Rel.Compute || node instanceof Rel.Sort || node instanceof Rel.Scan) && Rels.free(rel).isEmpty() && !Rels.hasCalls(rel);
-}
+    List<Rel> nodes = Rels.nodes(rel);
+    return nodes.stream().anyMatch(Rel.Filter.class::isInstance)
+        && nodes.stream()
+            .allMatch(
+                node ->
+                    node instanceof Rel.Filter
+                        || node instanceof Rel.Compute
+                        || node instanceof Rel.Sort
+                        || node instanceof Rel.Scan)
+        && Rels.free(rel).isEmpty()
+        && !Rels.hasCalls(rel);
+  }
 
-private Rel needing(List<Term> guard) {
+  private Rel needing(List<Term> guard) {
     return PruneUnused.apply(
         Domain.superset(Rels.filter(input, guard), Terms.variables(guard), !Rels.hasCalls(input)),
         List.of());

@@ -29,6 +29,8 @@ public record TypeName(String name, List<Integer> modifiers, boolean array) {
 
   /** Whether it is one of the types, such as regclass, that are an oid but print as a name. */
   public boolean isObjectName() {
-    return !array && name.startsWith("reg") && name.matches("reg(class|type|namespace|role|proc|procedure|collation)");
+    return !array
+        && name.startsWith("reg")
+        && name.matches("reg(class|type|namespace|role|proc|procedure|collation)");
   }
 }

@@ -1,5 +1,4 @@
 package dev.lanternfish.engine.catalog;
-import io.trino.spi.PageBuilder;
 
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.PageSink;
@@ -7,8 +6,7 @@ import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.Transaction;
 import io.trino.spi.Page;
-import java.util.ArrayList;
-import java.util.List;
+import io.trino.spi.PageBuilder;
 
 /**
  * The rows of consecutive {@code INSERT ... VALUES} into one table, not yet in a file. Drivers send
@@ -22,7 +20,8 @@ final class HeldRows {
 
   HeldRows(Table table) {
     this.table = table;
-rows = new PageBuilder(table.columns().stream().map(column -> column.type().blockType()).toList());
+    rows =
+        new PageBuilder(table.columns().stream().map(column -> column.type().blockType()).toList());
   }
 
   /** Whether rows made for that table can join these. */
@@ -32,9 +31,10 @@ rows = new PageBuilder(table.columns().stream().map(column -> column.type().bloc
 
   void add(Page page) {
     rows.declarePositions(page.getPositionCount());
-for (int column = 0; column < page.getChannelCount(); column++) {
-rows.getBlockBuilder(column).appendBlockRange(page.getBlock(column), 0, page.getPositionCount());
-}
+    for (int column = 0; column < page.getChannelCount(); column++) {
+      rows.getBlockBuilder(column)
+          .appendBlockRange(page.getBlock(column), 0, page.getPositionCount());
+    }
   }
 
   void write(Transaction transaction, Storage storage) {

@@ -70,8 +70,10 @@ final class LiteralRows {
   private static Page project(
       Page page, List<Variable> columns, List<Term> terms, StatementContext context) {
     // A plain INSERT only picks its values, which is done sooner than an evaluator is built.
-if (columns.containsAll(terms)) { return page.getColumns(terms.stream().mapToInt(columns::indexOf).toArray()); }
-return new PageProcessor(
+    if (columns.containsAll(terms)) {
+      return page.getColumns(terms.stream().mapToInt(columns::indexOf).toArray());
+    }
+    return new PageProcessor(
             null, terms.stream().map(term -> Terms.toExpr(term, columns)).toList(), context)
         .process(page);
   }

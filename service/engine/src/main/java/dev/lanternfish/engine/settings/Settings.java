@@ -75,7 +75,11 @@ public record Settings(Map<Setting, String> values) {
         .trimResults()
         .omitEmptyStrings()
         .splitToStream(get(Setting.SEARCH_PATH))
-        .map(name -> name.length() > 1 && name.startsWith("\"") && name.endsWith("\"") ? name.substring(1, name.length() - 1) : name)
+        .map(
+            name ->
+                name.length() > 1 && name.startsWith("\"") && name.endsWith("\"")
+                    ? name.substring(1, name.length() - 1)
+                    : name)
         .map(name -> name.equals("$user") ? user : name)
         .toList();
   }

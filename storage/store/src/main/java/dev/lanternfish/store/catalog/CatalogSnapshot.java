@@ -23,7 +23,7 @@ public final class CatalogSnapshot {
     @JsonProperty private final long version;
     @JsonProperty private final JsonNode value;
     private int bytes;
-private volatile @Nullable Object decoded;
+    private volatile @Nullable Object decoded;
 
     @JsonCreator
     Versioned(@JsonProperty("version") long version, @JsonProperty("value") JsonNode value) {
@@ -40,15 +40,17 @@ private volatile @Nullable Object decoded;
     }
 
     /** Every statement reads the same few entries, so each is decoded once. */
-<T> T as(Class<T> type) {
-Object known = decoded;
-if (known != null && known.getClass() == type) { return type.cast(known); }
-T fresh = Json.MAPPER.convertValue(value, type);
-decoded = fresh;
-return fresh;
-}
+    <T> T as(Class<T> type) {
+      Object known = decoded;
+      if (known != null && known.getClass() == type) {
+        return type.cast(known);
+      }
+      T fresh = Json.MAPPER.convertValue(value, type);
+      decoded = fresh;
+      return fresh;
+    }
 
-/** The value's length as JSON. */
+    /** The value's length as JSON. */
     int bytes() {
       if (bytes == 0) {
         bytes = Json.write(value).length;
@@ -87,9 +89,8 @@ return fresh;
   }
 
   /** All readers share the value, so none may change it. */
-public <T> Optional<T> get(String key, Class<T> type) {
-    return Optional.ofNullable(entries.get(key))
-        .map(found -> found.as(type));
+  public <T> Optional<T> get(String key, Class<T> type) {
+    return Optional.ofNullable(entries.get(key)).map(found -> found.as(type));
   }
 
   /** The values whose keys start with the prefix, by the rest of the key. */

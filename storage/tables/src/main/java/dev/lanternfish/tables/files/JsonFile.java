@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.files;
-import com.google.common.collect.ImmutableMap;
-import dev.lanternfish.expr.value.JsonText;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -13,16 +10,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.ImmutableMap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.expr.Category;
+import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
-import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -47,16 +45,18 @@ final class JsonFile implements TextFile {
   private static final Pattern UNSTORABLE = Pattern.compile("[\\x00\\p{Cs}]");
 
   /** By words of Jackson's message. */
-private static final Map<String, String> CAUSES = ImmutableMap.of(
-"Duplicate field", "a repeated key",
-"Non-standard token", "invalid JSON: NaN or Infinity, which must be null or a string,",
-"comment", "invalid JSON: a comment",
-"end-of-input", "invalid JSON: the file ends too early,",
-"Invalid UTF-8", "bytes that are not UTF-8, where the option encoding can name another,",
-"to start field name", "invalid JSON: a key without double quotes, or a comma before a closing brace,");
+  private static final Map<String, String> CAUSES =
+      ImmutableMap.of(
+          "Duplicate field", "a repeated key",
+          "Non-standard token", "invalid JSON: NaN or Infinity, which must be null or a string,",
+          "comment", "invalid JSON: a comment",
+          "end-of-input", "invalid JSON: the file ends too early,",
+          "Invalid UTF-8", "bytes that are not UTF-8, where the option encoding can name another,",
+          "to start field name",
+              "invalid JSON: a key without double quotes, or a comma before a closing brace,");
 
-private final JsonParser parser;
-  
+  private final JsonParser parser;
+
   private final TextOptions options;
   private long line;
 
@@ -64,7 +64,10 @@ private final JsonParser parser;
     this.options = options;
     try {
       // Jackson reads bytes faster than characters, and knows the byte-order marks.
-parser = options.has("encoding") ? MAPPER.createParser(options.decode(input)) : MAPPER.createParser(input);
+      parser =
+          options.has("encoding")
+              ? MAPPER.createParser(options.decode(input))
+              : MAPPER.createParser(input);
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -146,10 +149,15 @@ parser = options.has("encoding") ? MAPPER.createParser(options.decode(input)) : 
   private String field(Column column) throws IOException {
     Kind kind = column.type().kind();
     if (kind == Kind.JSONB) {
-      try { return JsonText.normalize(parser, JsonFile::storable); } catch (SqlException e) {
-throw new SqlException(e.state(), "line %d, column \"%s\": %s".formatted(line, column.name(), e.getMessage()), e);
-}
-}
+      try {
+        return JsonText.normalize(parser, JsonFile::storable);
+      } catch (SqlException e) {
+        throw new SqlException(
+            e.state(),
+            "line %d, column \"%s\": %s".formatted(line, column.name(), e.getMessage()),
+            e);
+      }
+    }
     boolean textual = parser.hasToken(JsonToken.VALUE_STRING);
     boolean quoted = Category.of(column.type()) != Category.NUMBER && kind != Kind.BOOLEAN;
     if (kind != Kind.TEXT && textual != quoted) {
@@ -158,7 +166,10 @@ throw new SqlException(e.state(), "line %d, column \"%s\": %s".formatted(line, c
           "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
               .formatted(line, column.name(), column.type()));
     }
-    return storable(parser.currentToken().isScalarValue() ? parser.getText() : MAPPER.readTree(parser).toString());
+    return storable(
+        parser.currentToken().isScalarValue()
+            ? parser.getText()
+            : MAPPER.readTree(parser).toString());
   }
 
   /** JSON can escape a zero or half of a character, which text cannot hold. */
@@ -204,8 +215,14 @@ throw new SqlException(e.state(), "line %d, column \"%s\": %s".formatted(line, c
     } catch (JsonProcessingException e) {
       // Jackson's own message may quote the input.
       String problem =
-e instanceof StreamConstraintsException ? "a value that is too long or too deeply nested" : CAUSES.entrySet().stream().filter(cause -> e.getOriginalMessage().contains(cause.getKey())).map(Map.Entry::getValue).findFirst().orElse("invalid JSON");
-throw Line.malformed(
+          e instanceof StreamConstraintsException
+              ? "a value that is too long or too deeply nested"
+              : CAUSES.entrySet().stream()
+                  .filter(cause -> e.getOriginalMessage().contains(cause.getKey()))
+                  .map(Map.Entry::getValue)
+                  .findFirst()
+                  .orElse("invalid JSON");
+      throw Line.malformed(
           parser.currentLocation().getLineNr(),
           problem + " near character " + parser.currentLocation().getColumnNr());
     } catch (IOException e) {

@@ -66,10 +66,11 @@ final class ParquetPageSource implements PageSource {
           ParquetTypeUtils.getDescriptors(footer.schema(), footer.schema());
       List<RowGroupInfo> infos = new ArrayList<>();
       for (BlockMetadata group : rowGroups) {
-group.columns().stream().filter(RawLz4::isUsedBy).forEach(source::frameAsHadoopLz4);
-infos.add(
+        group.columns().stream().filter(RawLz4::isUsedBy).forEach(source::frameAsHadoopLz4);
+        infos.add(
             new RowGroupInfo(
-                PrunedBlockMetadata.createPrunedColumnsMetadata(RawLz4.relabel(group), source.getId(), descriptors),
+                PrunedBlockMetadata.createPrunedColumnsMetadata(
+                    RawLz4.relabel(group), source.getId(), descriptors),
                 group.fileRowCountOffset(),
                 Optional.empty()));
       }

@@ -1,17 +1,17 @@
 package dev.lanternfish.tables.parquet;
-import java.io.IOException;
-import io.airlift.slice.SliceOutput;
-import io.trino.parquet.DiskRange;
-import io.airlift.slice.Slice;
-import io.trino.parquet.metadata.ColumnChunkMetadata;
-import io.trino.parquet.metadata.BlockMetadata;
-import java.util.Iterator;
-import io.airlift.slice.DynamicSliceOutput;
-import com.google.common.io.CountingInputStream;
 
+import com.google.common.io.CountingInputStream;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceOutput;
 import io.trino.parquet.ChunkReader;
+import io.trino.parquet.DiskRange;
+import io.trino.parquet.metadata.BlockMetadata;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.reader.ChunkedInputStream;
+import java.io.IOException;
 import java.util.AbstractCollection;
+import java.util.Iterator;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
@@ -99,7 +99,10 @@ final class RawLz4 extends AbstractCollection<ChunkReader> implements ChunkReade
     byte[] body = counted.readNBytes(header.getCompressed_page_size());
     DataPageHeaderV2 second = header.getData_page_header_v2();
     // A page of the second version starts with levels that are not compressed.
-    int plain = second == null ? 0 : second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
+    int plain =
+        second == null
+            ? 0
+            : second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
     boolean compressed = second == null || second.isIs_compressed();
     SliceOutput out = new DynamicSliceOutput(body.length + 256);
     header.unsetCrc();

@@ -1,7 +1,4 @@
 package dev.lanternfish.tables.parquet;
-import java.util.HashSet;
-import io.trino.parquet.metadata.ColumnChunkMetadata;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,13 +16,16 @@ import io.trino.parquet.DiskRange;
 import io.trino.parquet.ParquetDataSource;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetReaderOptions;
+import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.reader.ChunkedInputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ final class StoreDataSource implements ParquetDataSource {
   private final ScanSource.File file;
   private final Optional<Checksums> checksums;
   private final RangeCache cache;
-private final Set<Long> rawLz4Starts = new HashSet<>();
+  private final Set<Long> rawLz4Starts = new HashSet<>();
 
   StoreDataSource(
       ObjectStore.Reader reader,
@@ -61,8 +61,8 @@ private final Set<Long> rawLz4Starts = new HashSet<>();
   }
 
   void frameAsHadoopLz4(ColumnChunkMetadata chunk) {
-rawLz4Starts.add(chunk.getStartingPos());
-}
+    rawLz4Starts.add(chunk.getStartingPos());
+  }
 
   /** The Vector API unpacks bits no faster here, and is very slow until it is compiled. */
   static ParquetReaderOptions.Builder options() {
@@ -103,10 +103,13 @@ rawLz4Starts.add(chunk.getStartingPos());
         parts.values().stream().sorted(Comparator.comparingLong(Part::getDiskOffset)).toList());
     Map<K, ChunkedInputStream> streams = new HashMap<>();
     parts.asMap().forEach((chunk, own) -> streams.put(chunk, new ChunkedInputStream(own)));
-    ranges.forEach((chunk, range) -> {
-if (rawLz4Starts.contains(range.offset())) { streams.compute(chunk, (_, raw) -> RawLz4.framed(requireNonNull(raw), range)); }
-});
-return streams;
+    ranges.forEach(
+        (chunk, range) -> {
+          if (rawLz4Starts.contains(range.offset())) {
+            streams.compute(chunk, (_, raw) -> RawLz4.framed(requireNonNull(raw), range));
+          }
+        });
+    return streams;
   }
 
   private void joinNeighbours(List<Part> inFileOrder) {

@@ -1,9 +1,9 @@
 package dev.lanternfish.tables.schema;
-import com.google.common.collect.MapMaker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -29,7 +29,7 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
 
   private static final Map<TableMetadata, TableSchema> KNOWN = new MapMaker().weakKeys().makeMap();
 
-private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql) {}
+  private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql) {}
 
   /** Numbers the fields as Iceberg does for a new table: columns first, then array elements. */
   public static TableSchema create(List<TableColumn> columns) {
@@ -44,10 +44,10 @@ private record Stored(SqlType type, boolean notNull, @Nullable String defaultSql
   }
 
   public static TableSchema of(TableMetadata metadata) {
-return KNOWN.computeIfAbsent(metadata, TableSchema::read);
-}
+    return KNOWN.computeIfAbsent(metadata, TableSchema::read);
+  }
 
-private static TableSchema read(TableMetadata metadata) {
+  private static TableSchema read(TableMetadata metadata) {
     return new TableSchema(
         metadata.schema(),
         metadata.schema().columns().stream().map(field -> column(metadata, field)).toList());

@@ -105,7 +105,7 @@ public final class FieldParser {
           "a zero byte, or bytes that are invalid in the file's encoding; name another with the option encoding, such as 'WIN1252'");
     }
     // Only the reader of JSON guesses jsonb, and it has normalized the text.
-if (type.kind() == Kind.TEXT || (type.kind() == Kind.JSONB && types == Types.GUESSED)) {
+    if (type.kind() == Kind.TEXT || (type.kind() == Kind.JSONB && types == Types.GUESSED)) {
       return field;
     }
     String plain = isDate ? monthFirst(date(field)) : number(field);
