@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import com.google.common.collect.Lists;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -151,11 +152,8 @@ class ConflictsTest {
             return true;
           });
     }
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Boolean> session : threads.invokeAll(sessions)) {
-        session.get();
-      }
-    }
+    runAll(sessions);
+
     assertThat(contents("SELECT k, v FROM " + table))
         .isEqualTo(Map.of(0, List.of(36), 1, List.of(6), 2, List.of(6), 3, List.of(6)));
   }
@@ -181,92 +179,32 @@ class ConflictsTest {
     assertThat(second.number("SELECT * FROM scratch")).isEqualTo(1);
   }
 
-  /** What a transaction runs, and what it adds to each key's value if it commits. */
-  private record Plan(Deque<String> statements, Map<Integer, Integer> adds) {}
-
-  /** Nothing waits for a lock, so one thread can interleave the sessions as the seed says. */
-  @ParameterizedTest
-  @ValueSource(longs = 1)
-  void randomTransactionsLoseNothing(long seed) throws Exception {
-    var random = new Random(seed);
-    String schema = "random_" + seed;
-    List<Sql> sessions = List.of(first, second);
-    first.run("CREATE SCHEMA " + schema);
-    for (Sql session : sessions) {
-      session.run("SET search_path = " + schema);
+  /** The lanes share only the catalog, so their commits also race for its next entry. */
+  @Test
+  void randomTransactionsLoseNothing() throws Exception {
+    long seed = Long.getLong("seed", 1);
+    List<Meetings.Meeting> meetings = Meetings.all(new Random(seed));
+    List<Callable<Boolean>> lanes = new ArrayList<>();
+    for (var share : Lists.partition(meetings, Math.ceilDiv(meetings.size(), 3))) {
+      String schema = "lane_" + lanes.size();
+      lanes.add(
+          () -> {
+            try (Sql slow = connect(0);
+                Sql quick = connect(1)) {
+              new Meetings(slow, quick, schema).hold(share);
+            }
+            return true;
+          });
     }
-    first.run(
-        "CREATE TABLE t AS SELECT 0 AS k, 0 AS v; CREATE TABLE archive (k int, v int); CREATE TABLE inbox (k int, v int)");
-    Map<Integer, Integer> expected = new TreeMap<>(Map.of(0, 0));
-    Map<Sql, Plan> open = new HashMap<>();
-    Multiset<String> outcomes = HashMultiset.create();
-    int turn = 0;
-    for (int step = 0; step < 350; step++) {
-      // Runs of steps, so that long transactions sometimes get through.
-      turn = random.nextInt(4) == 0 ? 1 - turn : turn;
-      Sql session = sessions.get(turn);
-      int unique = 1000 + step;
-      Plan plan = open.computeIfAbsent(session, _ -> plan(random, unique));
-      try {
-        session.run(plan.statements().remove());
-        if (plan.statements().isEmpty()) {
-          open.remove(session).adds().forEach((key, add) -> expected.merge(key, add, Integer::sum));
-          outcomes.add("committed");
-        }
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as("step %d: %s", step, e).isEqualTo("40001");
-        session.run("ROLLBACK");
-        open.remove(session);
-        outcomes.add("conflicted");
+    runAll(lanes);
+  }
+
+  private static void runAll(List<Callable<Boolean>> tasks) throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> task : threads.invokeAll(tasks)) {
+        task.get();
       }
     }
-    first.run("ROLLBACK");
-    assertThat(contents("SELECT k, v FROM t UNION ALL TABLE inbox UNION ALL TABLE archive"))
-        .isEqualTo(Maps.transformValues(expected, List::of));
-    assertThat(outcomes.count("committed")).isGreaterThan(30);
-    assertThat(outcomes.count("conflicted")).isGreaterThan(5);
-  }
-
-  private static Plan plan(Random random, int unique) {
-    int key = 1 + unique / 25;
-    Plan body =
-        switch (random.nextInt(13)) {
-          case 0, 1 -> plan("INSERT INTO t (k, v) VALUES (#, 7)", Map.of(unique, 7));
-          case 2 -> plan("INSERT INTO inbox VALUES (#, 7)", Map.of(unique, 7));
-          case 3 -> plan("UPDATE t SET v = v + 1 WHERE k = 0", Map.of(0, 1));
-          case 4, 5 -> plan(UPSERT.formatted("t", key), Map.of(key, 1));
-          case 6 ->
-              plan(
-                  "INSERT INTO t (k, v) SELECT %d, 0 WHERE %<d NOT IN (SELECT k FROM t)"
-                      .formatted(key),
-                  Map.of(key, 0));
-          case 7 ->
-              plan(
-                  "INSERT INTO inbox SELECT #, 7; SAVEPOINT a; DELETE FROM inbox; ROLLBACK TO a",
-                  Map.of(unique, 7));
-          case 8 -> plan("INSERT INTO archive TABLE inbox; TRUNCATE inbox", Map.of());
-          case 9 ->
-              plan(
-                  "ALTER TABLE t RENAME TO t#; CREATE TABLE t AS TABLE t#; DROP TABLE t#",
-                  Map.of());
-          case 10 ->
-              plan(
-                  "CREATE TABLE t# AS TABLE t; DROP TABLE t; ALTER TABLE t# RENAME TO t", Map.of());
-          case 11 ->
-              plan(
-                  "ALTER TABLE t ADD w int; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
-                  Map.of());
-          default -> plan("OPTIMIZE t", Map.of());
-        };
-    Deque<String> statements = new ArrayDeque<>();
-    statements.add(random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ");
-    body.statements().forEach(each -> statements.add(each.replace("#", String.valueOf(unique))));
-    statements.add("COMMIT");
-    return new Plan(statements, body.adds());
-  }
-
-  private static Plan plan(String script, Map<Integer, Integer> adds) {
-    return new Plan(new ArrayDeque<>(Splitter.on(';').splitToList(script)), adds);
   }
 
   /** The values of each key, of which there should be one. */
