@@ -26,8 +26,14 @@ public record PieceSpec(
    * Staged rows, in the buckets from {@code firstBucket} up to and including {@code lastBucket}.
    *
    * @param splits null if the piece is to ask for them one by one
+   * @param range if the splits are sorted, and only some of their keys are wanted
    */
-  public record Input(@Nullable List<Split> splits, int firstBucket, int lastBucket) {
+  public record Input(
+      @Nullable List<Split> splits, int firstBucket, int lastBucket, @Nullable Range range) {
+    public Input(@Nullable List<Split> splits, int firstBucket, int lastBucket) {
+      this(splits, firstBucket, lastBucket, null);
+    }
+
     public boolean isShared() {
       return splits != null && lastBucket == Integer.MAX_VALUE;
     }
@@ -36,4 +42,15 @@ public record PieceSpec(
       return new Input(splits, 0, Integer.MAX_VALUE);
     }
   }
+
+  /** The rows between two cuts. Null stands for either end. */
+  public record Range(@Nullable Cut from, @Nullable Cut to) {}
+
+  /**
+   * A place among sorted rows.
+   *
+   * @param splitsWithTiesBefore in so many of the input's first splits, rows with this very key lie
+   *     before it
+   */
+  public record Cut(byte[] key, int splitsWithTiesBefore) {}
 }

@@ -97,7 +97,7 @@ final class PieceStage {
           || (coverage.isComplete() && coverage.finished().stream().noneMatch(Piece::cut));
     }
     return coverage.isComplete()
-        || (wantedRows != Limit.ALL && files().stream().mapToLong(Split::rows).sum() >= wantedRows);
+        || (wantedRows != Limit.ALL && coverage.finished().stream().mapToLong(Piece::stagedRows).sum() >= wantedRows);
   }
 
   /** Whether a piece that gave so many rows stopped short of its last. */
@@ -113,10 +113,6 @@ final class PieceStage {
     }
     coverage.finish(piece);
     return true;
-  }
-
-  List<Split> files() {
-    return coverage.finished().stream().flatMap(piece -> piece.files().stream()).toList();
   }
 
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
@@ -178,14 +174,16 @@ final class PieceStage {
         limited == null
             ? input.fragment
             : limited.fragment(limited.allowance(first.getFirst().position(), open));
-    boolean alone = input.shape != StageShape.ANY_ROWS && input.shape != StageShape.BUCKETS;
+    boolean alone = input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE || limited != null;
     int tasks =
         input.shape == StageShape.WHOLE || limited != null
             ? 1
             : Math.min(lanes(), input.units.size());
+    // A second reader would at once take a second unit, which is too much if one makes a piece.
+    boolean oneReader = alone || (readsAhead && first.getFirst().rows() >= SplitRequest.PIECE_ROWS);
     TaskSpec.Size size =
         Layout.size(
-            input.fragment, tasks, coverage.rows(), alone ? 1 : input.units.size(), input.scanned);
+            input.fragment, tasks, coverage.rows(), oneReader ? 1 : input.units.size(), input.scanned);
     OpenPiece piece =
         new OpenPiece(
             new Placement(

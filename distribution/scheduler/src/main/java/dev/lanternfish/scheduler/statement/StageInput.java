@@ -1,5 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.util.Collection;
+import dev.lanternfish.scheduler.piece.Piece;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.plan.Fragment;
@@ -29,6 +32,7 @@ final class StageInput {
   final List<Split> scanned;
 
   private final List<RemoteSource> divided;
+  private @Nullable SortedRanges ranges;
 
   /** The files of each RemoteSource, or none for the one that is dealt out. */
   private final List<List<Split>> shared = new ArrayList<>();
@@ -37,10 +41,10 @@ final class StageInput {
   private final List<Split> dealt = new ArrayList<>();
 
   /**
-   * @param outputs gives the files of an earlier fragment
+   * @param outputs gives the pieces of an earlier fragment
    */
   StageInput(
-      Statement statement, Fragment fragment, IntFunction<List<Split>> outputs, int buckets) {
+      Statement statement, Fragment fragment, IntFunction<Collection<Piece>> outputs, int buckets) {
     this.fragment = fragment;
     this.buckets = buckets;
     shape = StageShape.of(statement.plan, fragment);
@@ -48,8 +52,10 @@ final class StageInput {
     scanned = statement.splits(fragment);
     long dividedRows = scanned.stream().mapToLong(Split::rows).sum();
     for (RemoteSource source : fragment.remoteSources()) {
-      List<Split> files =
+      List<Piece> pieces =
           source.fragments().stream().flatMap(id -> outputs.apply(id).stream()).toList();
+      List<Split> files = pieces.stream().flatMap(piece -> piece.files().stream()).toList();
+      ranges = shape == StageShape.KEY_RANGES ? new SortedRanges(source, pieces) : null;
       dividedRows += divided.contains(source) ? files.stream().mapToLong(Split::rows).sum() : 0;
       shared.add(isDealt(source) ? List.of() : files);
       if (isDealt(source)) {
@@ -60,7 +66,7 @@ final class StageInput {
       dealt.addAll(scanned);
       addUnitsOfSplits();
     } else {
-      int count = shape == StageShape.BUCKETS ? buckets : 1;
+      int count = ranges != null ? ranges.count() : shape == StageShape.BUCKETS ? buckets : 1;
       for (int position = 0; position < count; position++) {
         units.add(new Unit(position, position, Math.max(1, dividedRows / count)));
       }
@@ -101,6 +107,9 @@ final class StageInput {
 
   /** For a piece that starts with these units. */
   List<PieceSpec.Input> inputs(List<Unit> first) {
+    if (ranges != null) {
+      return List.of(ranges.input(first.getFirst().position()));
+    }
     List<PieceSpec.Input> inputs = new ArrayList<>();
     for (RemoteSource source : fragment.remoteSources()) {
       List<Split> files = shared.get(inputs.size());

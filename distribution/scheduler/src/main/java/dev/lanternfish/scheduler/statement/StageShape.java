@@ -18,6 +18,9 @@ enum StageShape {
   /** A LIMIT stops its calls. Each piece reads a run of rows, and together they give the first. */
   LIMITED,
 
+  /** It merges sorted rows, and a piece takes a range of their keys. */
+  KEY_RANGES,
+
   /** Its inputs are hashed alike, and a piece reads the same buckets of each. */
   BUCKETS,
   /** It needs all its input at once. */
@@ -29,7 +32,10 @@ enum StageShape {
     }
     List<RemoteSource> divided = dividedInputs(plan, fragment);
     if (fragment.placement() != Fragment.Placement.WORKERS) {
-      return asksInOrder(fragment) ? RANGES : WHOLE;
+      if (SortedRanges.fit(plan, fragment)) {
+ return KEY_RANGES;
+ }
+ return asksInOrder(fragment) ? RANGES : WHOLE;
     }
     if (fragment.scan().isPresent() || divided.isEmpty()) {
       return fragment.scan().isPresent() && divided.isEmpty() ? ANY_ROWS : WHOLE;

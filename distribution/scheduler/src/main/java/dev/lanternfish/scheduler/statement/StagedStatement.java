@@ -226,7 +226,7 @@ final class StagedStatement implements Execution {
         stages.put(fragment.id(), newStage(fragment));
       }
       if (stages.get(fragment.id()) instanceof PieceStage stage && !stage.isComplete()) {
-        stage.openPieces(nodesFor(fragment), this::nextSplit).forEach(piece -> start(stage, piece));
+        stage.openPieces(nodesFor(stage.input), this::nextSplit).forEach(piece -> start(stage, piece));
         if (recorder != null && stage.input.shape.dealsSplits()) {
           recorder.dealt(stage.input.key, stage.coverage.dealt());
         }
@@ -249,7 +249,7 @@ final class StagedStatement implements Execution {
   }
 
   private PieceStage newStage(Fragment fragment) {
-    StageInput input = new StageInput(statement, fragment, id -> stage(id).files(), buckets);
+    StageInput input = new StageInput(statement, fragment, id -> stage(id).coverage.finished(), buckets);
     List<Piece> earlier = new ArrayList<>(log == null ? List.of() : log.pieces(input.key));
     earlier.addAll(lastFragments.contains(fragment.id()) ? carried : List.of());
     PieceStage stage = newStage(input, earlier);
@@ -286,11 +286,10 @@ final class StagedStatement implements Execution {
     return stages.values().stream().flatMap(stage -> stage.open.stream());
   }
 
-  private List<Peer> nodesFor(Fragment fragment) {
+  private List<Peer> nodesFor(StageInput input) {
     restingUntilNanos.values().removeIf(until -> System.nanoTime() - until > 0);
     List<Peer> nodes =
-        fragment.placement() == Fragment.Placement.COORDINATOR
-            ? List.of(statement.node.rpc().self())
+        input.fragment.placement() == Fragment.Placement.COORDINATOR && input.shape != StageShape.KEY_RANGES ? List.of(statement.node.rpc().self())
             : statement.workers.usable();
     return nodes.stream().filter(node -> !restingUntilNanos.containsKey(node)).toList();
   }

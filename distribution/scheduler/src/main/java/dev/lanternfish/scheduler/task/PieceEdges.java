@@ -1,5 +1,12 @@
 package dev.lanternfish.scheduler.task;
 
+import dev.lanternfish.scheduler.exchange.RangeReader;
+import dev.lanternfish.scheduler.exchange.SortKeys;
+import dev.lanternfish.scheduler.exchange.SortSampler;
+import dev.lanternfish.exec.exchange.Inlet;
+import java.util.ArrayList;
+import java.util.function.Function;
+import dev.lanternfish.tables.PageSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -57,6 +64,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
   private @Nullable PlanNode beforeCalls;
 
   private volatile @Nullable StagedWriter writer;
+  private volatile @Nullable SortSampler sampler;
 
   PieceEdges(TaskSpec spec, PieceSpec piece, Site site, TaskEdges edges) {
     this.spec = spec;
@@ -112,24 +120,36 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
 
   private Pipeline read(
       PieceSpec.Input input, PlanNode node, Transform transform, TaskPlanner planner) {
+    Function<Split, PageSource> open =
+        split -> new StagedReader(site.node().storage().store(), split, input);
     Supplier<CompletableFuture<TaskMethods.NextSplit>> splits = edges::nextSplit;
     if (input.splits() != null) {
       Queue<Split> given = new ConcurrentLinkedQueue<>(input.splits());
       splits = () -> completedFuture(new TaskMethods.NextSplit(given.poll()));
     }
     // Only the rows of a single task can have an order.
-    boolean ordered = spec.fragment().placement() != Fragment.Placement.WORKERS;
+    boolean ordered = spec.fragment().placement() != Fragment.Placement.WORKERS && input.range() == null;
     int readers = input.splits() == null ? spec.size().scanDrivers() : input.splits().size();
     return edges.read(
         ordered ? 1 : Math.clamp(readers, 1, planner.drivers()),
         StagedReader.MEMORY_BYTES,
         splits,
-        split -> new StagedReader(site.node().storage().store(), split, input),
+ input.range() instanceof PieceSpec.Range range ? within(range, input, open) : open,
         List.of(),
         transform,
         node,
         // What every piece reads is no part of the progress.
         input.isShared() ? new LongAdder() : edges.scannedRows);
+  }
+
+  private Function<Split, PageSource> within(
+      PieceSpec.Range range, PieceSpec.Input input, Function<Split, PageSource> open) {
+    RemoteSource source = spec.fragment().remoteSources().getFirst();
+    SortKeys keys = new SortKeys(source.types(), source.mergeKeys());
+    Map<Split, Integer> positions = new IdentityHashMap<>();
+    requireNonNull(input.splits()).forEach(split -> positions.put(split, positions.size()));
+    return split ->
+        new RangeReader(open.apply(split), keys, range, requireNonNull(positions.get(split)));
   }
 
   private Pipeline writeBehind(TableWrite write, TaskPlanner planner) {
@@ -162,6 +182,11 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
             hashed ? piece.buckets() : 1,
             rows.drivers());
     writer = staged;
+    List<Inlet> inlets = new ArrayList<>(staged.buckets());
+    if (spec.fragment().root() instanceof Sort sort && output.kind() == Partitioning.Kind.GATHER) {
+      sampler = new SortSampler(sort);
+      inlets.add(sampler);
+    }
     return rows.then(
         SINK_BYTES,
         context ->
@@ -172,7 +197,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
                     output.columns(),
                     HashSink.Level.TASKS,
                     context.memory())
-                : new ExchangeSink.ToAll(staged.buckets()));
+                : new ExchangeSink.ToAll(inlets));
   }
 
   /** Completes once the piece is whole and its rows are in the store. */
@@ -196,7 +221,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
   }
 
   List<byte[]> pages() {
-    return keptOutput.pages();
+    return sampler instanceof SortSampler sorted ? sorted.pages() : keptOutput.pages();
   }
 
   List<Split> files() {

@@ -250,6 +250,30 @@ class DurableJobsTest {
     assertThat(traffic("any_rows").arrivals).isLessThan(ROWS * 3 / 4);
   }
 
+  @Test
+  void theLastStepOfASortIsManyPiecesWhoseFilesFollowEachOther() throws Exception {
+    sql.run("CREATE TABLE shuffled (id bigint, kind text, size float8)");
+    for (int part = 0; part < 3; part++) {
+      sql.run(
+          "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 7919 % 1000 END FROM generate_series(" + part + ", 299999, 3) i");
+    }
+    sql.run(
+        "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
+    sql.run("WAIT FOR JOB sorted");
+
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM sorted"))
+        .containsExactly(List.of("300000", "300000"));
+    String rank = "(4 - coalesce(kind, '4')::int) * 10000 + coalesce(size + 1, 0)::int";
+    List<Integer> ends =
+        sql
+            .rows("SELECT min(%1$s), max(%1$s) FROM sorted GROUP BY \"$path\" ORDER BY 1, 2".formatted(rank))
+            .stream()
+            .flatMap(List::stream)
+            .map(Integer::valueOf)
+            .toList();
+    assertThat(ends).hasSizeGreaterThanOrEqualTo(2 * 5).isSorted();
+  }
+
   private List<Long> ids(String job) throws SQLException {
     sql.run("WAIT FOR JOB " + job);
     return sql.rows("SELECT id FROM " + job).stream()
