@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +53,7 @@ final class Accountant {
   /**
    * @param oldHoldEnd when the last lease that an earlier keeper gives from the account ends
    */
-  Accountant(String gateway, Account account, long firstLedger, LongSupplier oldHoldEnd) {
+  Accountant(String gateway, Account account, long firstLedger, ToLongFunction<Peer> oldHoldEnd) {
     this.gateway = gateway;
     this.firstLedger = firstLedger;
     this.backoff = new Backoff(account.requestRate());
@@ -64,14 +64,14 @@ final class Accountant {
             gateway,
             account.shares().stream().filter(s -> s.shards() > 0).map(Share::holder).toList());
     for (Share share : account.shares()) {
-      holdings.put(share.holder(), new Holding(firstLedger, oldHoldEnd));
+      holdings.put(share.holder(), new Holding(firstLedger, () -> oldHoldEnd.applyAsLong(share.holder())));
     }
     adopt(account);
   }
 
   static Accountant open(String gateway, Quota quota, long firstLedger) {
     var empty = new Account(quota, UNLIMITED, 0, List.of());
-    return new Accountant(gateway, empty, firstLedger, () -> NEVER);
+    return new Accountant(gateway, empty, firstLedger, _ -> NEVER);
   }
 
   /** Starts to act on an account, now that it is in the store. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster.keeper;
 
+import java.util.HashMap;
+import java.util.Map;
 import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
 import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
@@ -18,6 +20,7 @@ final class Succession {
   private final long firstLedger;
   private final List<Peer> voters;
   private final List<Peer> unheard;
+  private final Map<Peer, Long> deadSince = new HashMap<>();
   private long oldHoldEnd;
 
   /**
@@ -33,17 +36,25 @@ final class Succession {
   /** No two live processes have one address, so a new one speaks for the voter that had it. */
   void heard(Heartbeat beat, long now) {
     Peer peer = beat.member().peer();
-    if (now < oldHoldEnd
-        && beat.adopted() >= firstLedger
-        && unheard.removeIf(voter -> voter.hasAddressOf(peer) || voter.equals(beat.replaces()))
-        && isFenced()) {
+    if (now >= oldHoldEnd || beat.adopted() < firstLedger) {
+      return;
+    }
+    List<Peer> spokenFor =
+        unheard.stream()
+            .filter(voter -> voter.hasAddressOf(peer) || voter.equals(beat.replaces()))
+            .toList();
+    spokenFor.stream().filter(voter -> !voter.equals(peer)).forEach(dead -> deadSince.put(dead, now));
+    if (unheard.removeAll(spokenFor) && isFenced()) {
       oldHoldEnd = Math.min(oldHoldEnd, now + HOLD);
     }
   }
 
-  /** When the last lease that an earlier keeper can give ends. It only ever moves earlier. */
-  long oldHoldEnd() {
-    return oldHoldEnd;
+  /**
+   * When the last lease that an earlier keeper can give a holder ends, as all do at its death. It
+   * only ever moves earlier.
+   */
+  long oldHoldEnd(Peer holder) {
+    return Math.min(oldHoldEnd, deadSince.getOrDefault(holder, oldHoldEnd));
   }
 
   /** The voters that the next ledger must keep, or null if it is free to change them. */

@@ -42,6 +42,9 @@ public final class AnswerStore implements AutoCloseable {
     boolean isOneOfMany();
 
     void found(@Nullable Stored stored);
+
+    /** Its shard's index is being loaded, which may take long. It may hear this more than once. */
+    default void held() {}
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class LocalAnswers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalAnswers.class);
   private static final long LARGEST_FILE = 8 << 20;
+  private static final int RESTORED_AT_ONCE = 1024;
 
   /** What a look-up found. */
   sealed interface Found {
@@ -40,6 +42,7 @@ final class LocalAnswers implements AutoCloseable {
   final ValueFiles values;
   private final RecentAnswers recent;
   private final long diskBytes;
+  private final Object restoring = new Object();
   private boolean closed;
 
   LocalAnswers(Path directory, long memoryBytes, long diskBytes)
@@ -95,16 +98,22 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   /** Keeps copies of answers of a series, unless newer ones are known. */
-  synchronized void copy(long shelf, long series, List<Entry> entries) {
+  void copy(long shelf, long series, List<Entry> entries) {
     copy(shelf, series, entries, true);
   }
 
   /** The same, but only for those that are in the index: the others are not of its shards. */
-  synchronized void restore(long shelf, long series, List<Entry> entries) {
-    copy(shelf, series, entries, false);
+  void restore(long shelf, long series, List<Entry> entries) {
+    // One reader at a time and in small steps, since every look-up waits for the same lock.
+    synchronized (restoring) {
+      for (List<Entry> some : Lists.partition(entries, RESTORED_AT_ONCE)) {
+        copy(shelf, series, some, false);
+        Thread.yield();
+      }
+    }
   }
 
-  private void copy(long shelf, long series, List<Entry> entries, boolean evenUnknown) {
+  private synchronized void copy(long shelf, long series, List<Entry> entries, boolean evenUnknown) {
     Iterator<@Nullable Place> places = index.get(keys(shelf, entries)).iterator();
     List<Entry> wanted = new ArrayList<>();
     for (Entry entry : entries) {

@@ -110,6 +110,7 @@ final class ShelfGate {
   void pass(Lookup lookup) {
     if (!tryPass(lookup)) {
       held.add(lookup);
+      lookup.held();
       if (load == null && held.size() == 1) {
         loop.execute(this::startLoad);
       }

@@ -29,7 +29,7 @@ final class Flight {
 
   /** One ask. It hears one of the last two, unless it leaves first. */
   abstract static class Waiter extends Chain.Element<Waiter> {
-    /** A request for it has left, perhaps before it came. */
+    /** It is in no queue for a permit: a request has left, perhaps before it came, or it is held. */
     abstract void departed();
 
     abstract void answer(Result result, Frame.Source source);
@@ -199,6 +199,12 @@ final class Flight {
         deliver(result, source);
         moveOn();
       }
+    }
+
+    /** Or the few calls of shards that have just moved would soon be all that a job has out. */
+    @Override
+    public void held() {
+      waiters.forEach(Waiter::departed);
     }
 
     @Override

@@ -49,6 +49,9 @@ final class Outcomes implements Flusher.Flushable {
     void found(Result result, Frame.Source source);
 
     void missed();
+
+    /** May come before either, if the store cannot tell for a while. */
+    default void held() {}
   }
 
   private final Storage storage;
@@ -301,6 +304,14 @@ final class Outcomes implements Flusher.Flushable {
     @Override
     public boolean isOneOfMany() {
       return isLarge();
+    }
+
+    /** A client that stops reading must leave few calls behind, but a job has none. */
+    @Override
+    public void held() {
+      if (statement.job()) {
+        reader.held();
+      }
     }
 
     @Override
