@@ -36,6 +36,8 @@ final class Meetings {
     RENAME_AND_COPY("ALTER TABLE t RENAME TO t@; CREATE TABLE t AS TABLE t@; DROP TABLE t@"),
     SWAP_COLUMN(
         "ALTER TABLE t ADD w@ int; UPDATE t SET w@ = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w@ TO v"),
+    DRAIN_COLUMN(
+        "INSERT INTO archive SELECT k, v FROM t; ALTER TABLE t DROP v; ALTER TABLE t ADD v int; UPDATE t SET v = 0"),
     RETYPE("ALTER TABLE t ALTER v TYPE numeric"),
     ADD_COLUMN("ALTER TABLE t ADD c@ int"),
     ADD_FILLED_COLUMN("ALTER TABLE t ADD c@ int NOT NULL DEFAULT 1"),
@@ -108,6 +110,10 @@ final class Meetings {
           (meeting.slow == Kind.INSERT && TOLERANT.contains(meeting.quick))
               || (meeting.quick == Kind.INSERT && TOLERANT.contains(meeting.slow));
       assertThat(committed || !tolerated).as("%s commits", meeting).isTrue();
+      // Its files would lie in the folder of a dropped table, and be collected with that.
+      assertThat(committed && meeting.slow == Kind.INSERT && meeting.quick == Kind.COPY_AND_SWAP)
+          .as("%s commits", meeting)
+          .isFalse();
       check(meeting);
     }
   }
