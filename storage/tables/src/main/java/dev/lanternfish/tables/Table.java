@@ -107,11 +107,8 @@ public final class Table {
     return Marking.choose(tasks(), changedRows);
   }
 
-  /** Those of a write's files that are too many for their partitions, and should be merged. */
+  /** Those of a write's files that are too many for their partitions. */
   public List<String> scatteredFiles(List<WrittenFile> written) {
-    if (metadata.spec().isUnpartitioned()) {
-      return List.of();
-    }
     List<DataFile> described =
         written.stream().map(file -> TableEditor.dataFile(metadata, file)).toList();
     return SmallFiles.scattered(metadata.spec(), described).stream()

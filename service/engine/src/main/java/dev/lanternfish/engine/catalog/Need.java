@@ -139,6 +139,23 @@ public sealed interface Need {
     }
   }
 
+  /** To send a column's values to a model. */
+  record SendColumn(String columnId, String model) implements Need {
+    @Override
+    public void check(Draft catalog, Principal user) {
+      if (catalog.get(ColumnRule.KEYSPACE, columnId).orElse(null) instanceof ColumnRule rule
+          && !rule.models().contains(model)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "column %s may not be sent to model \"%s\": it permits %s"
+                .formatted(
+                    rule.origin(),
+                    model,
+                    rule.models().isEmpty() ? "none" : String.join(", ", rule.models())));
+      }
+    }
+  }
+
   /**
    * What the query of a view needs, and so its owner. Only one who may share lends it to the
    * reader.

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.SqlState;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.catalog.Draft;
@@ -75,10 +76,12 @@ final class BindingEffects {
     if (!Collections.disjoint(read, insertedInto)) {
       lookUpKeys = lookUpKeys(bound);
     }
-    new ColumnRules(scope, bound).check();
+    if (!gateways.isEmpty()) {
+      new ColumnRules(scope, bound).require();
+    }
     if (hasActions) {
       // Only there is each action sure to be evaluated, and just once.
-      if (!LiteralRows.isListOfConstants(bound)) {
+      if (!LiteralRows.isListOfConstants(bound) || scope.refreshing().isPresent()) {
         throw SqlException.unsupported(
             "set_config, pg_cancel_backend or pg_terminate_backend outside a plain SELECT list");
       }
@@ -89,7 +92,12 @@ final class BindingEffects {
     for (String gateway : gateways) {
       // The cluster deals out permits only for the gateways that are committed.
       if (!committed.contains(Keyspace.GATEWAYS, gateway)) {
-        scope.caller().commitBefore("calling the new gateway \"" + gateway + "\"");
+        String action = "calling the new gateway \"" + gateway + "\"";
+        if (scope.refreshing().isPresent()) {
+          throw new SqlException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "commit before " + action + " in a materialized view");
+        }
+        scope.caller().commitBefore(action);
         return true;
       }
     }

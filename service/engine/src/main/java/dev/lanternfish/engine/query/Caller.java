@@ -32,11 +32,6 @@ public interface Caller extends Submitter {
 
   Work work();
 
-  /** The materialized view whose query the statement is. */
-  default Optional<RelationEntry> refreshing() {
-    return Optional.empty();
-  }
-
   @Override
   default double maxFailureRate() {
     return settings().maxFailureRate();

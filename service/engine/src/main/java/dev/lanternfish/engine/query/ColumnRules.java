@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.stream.Stream;
+import dev.lanternfish.engine.catalog.Need;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
@@ -48,24 +50,10 @@ public final class ColumnRules {
             : scope.transaction().table(table).source());
   }
 
-  /** Fails with 42501 if a call would send a column to a model that it does not permit. */
-  void check() {
-    if (catalog.isEmpty(ColumnRule.KEYSPACE)) {
-      return;
-    }
+  /** Fails with 42501, now or when a rule is set, if a call sends a column where it may not go. */
+  void require() {
     for (Term.ModelAnswer call : lineage.get().calls()) {
-      String model = call.model().name();
-      for (ColumnRule rule : rules(call)) {
-        if (!rule.models().contains(model)) {
-          throw new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "column %s may not be sent to model \"%s\": it permits %s"
-                  .formatted(
-                      rule.origin(),
-                      model,
-                      rule.models().isEmpty() ? "none" : String.join(", ", rule.models())));
-        }
-      }
+      sources(call).forEach(id -> scope.require(new Need.SendColumn(id, call.model().name())));
     }
   }
 
@@ -98,14 +86,17 @@ public final class ColumnRules {
   }
 
   private List<ColumnRule> rules(Term value) {
+    return sources(value).flatMap(id -> catalog.get(ColumnRule.KEYSPACE, id).stream()).toList();
+  }
+
+  /** The ids of the stored columns that a value is made from. */
+  private Stream<String> sources(Term value) {
     return lineage.get().of(value).stream()
         .filter(column -> column.source() instanceof ScanSource.Table)
         .map(
             column ->
                 columnIds
                     .computeIfAbsent(column.source(), scope.services().storage()::columnIds)
-                    .get(column.position()))
-        .flatMap(id -> catalog.get(ColumnRule.KEYSPACE, id).stream())
-        .toList();
+                    .get(column.position()));
   }
 }

@@ -63,7 +63,7 @@ record Executions(Scope scope) {
                 plan.plan(),
                 looksUp ? scope.context(ModelSettings.Cache.ONLY) : scope.context(),
                 rows,
-                purpose.isAside() ? scope.caller()::isFresh : scope.caller());
+                purpose.isAside() ? scope.caller()::isFresh : scope.submitter());
     scope.activity().attach(plan, execution, purpose);
     return new RowStream() {
       private boolean paced;

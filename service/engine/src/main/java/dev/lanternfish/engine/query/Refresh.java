@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.scheduler.Submitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
  * One refresh of a materialized view. It runs the view's query in pieces, and keeps the files of
  * the last refresh's pieces whose input has not changed.
  */
-final class Refresh implements CarryOver {
+final class Refresh implements Submitter, CarryOver {
   private final Scope scope;
   private final RelationEntry entry;
   private final RelationEntry.Materialized view;
@@ -40,6 +41,10 @@ final class Refresh implements CarryOver {
   private final Queries queries;
   private final BoundStatement.Rows bound;
   private final Supplier<Set<String>> present;
+
+  /** A job's own, or one that lasts only as long as the statement. */
+  private final Supplier<PieceLog> log;
+
   private ViewFiles.Pieces made = ViewFiles.Pieces.NONE;
 
   /** Binds the view's query, with the privileges of its owner. */
@@ -57,14 +62,8 @@ final class Refresh implements CarryOver {
     table = outer.transaction().table(entry);
     present = Suppliers.memoize(() -> Set.copyOf(table.files()));
     files = new ViewFiles(outer.services());
-    Supplier<PieceLog> log =
-        () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id()));
-    scope =
-        new Scope(
-            outer.services(),
-            new RefreshCaller(outer.caller(), entry, Suppliers.memoize(log::get), this),
-            outer.activity(),
-            List.of());
+    log = Suppliers.memoize(() -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id())));
+    scope = new Scope(outer.services(), outer.caller(), outer.activity(), List.of(), this);
     queries = new Queries(scope);
     bound =
         (BoundStatement.Rows)
@@ -132,6 +131,30 @@ final class Refresh implements CarryOver {
           "incremental: it reads only new and changed files, and those that shared a piece with them";
     }
     return Stream.concat(Stream.of("Refresh: " + how), queries.explain(plan).stream()).toList();
+  }
+
+  RelationEntry entry() {
+    return entry;
+  }
+
+  @Override
+  public boolean isFresh() {
+    return scope.caller().isFresh();
+  }
+
+  @Override
+  public double maxFailureRate() {
+    return scope.caller().maxFailureRate();
+  }
+
+  @Override
+  public Optional<PieceLog> pieces() {
+    return Optional.of(log.get());
+  }
+
+  @Override
+  public Optional<CarryOver> carryOver() {
+    return Optional.of(this);
   }
 
   /** Pieces with failed rows are done again, which tries those rows again. */

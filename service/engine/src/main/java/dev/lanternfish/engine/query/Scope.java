@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -21,9 +24,26 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** All that one statement works with. */
+/**
+ * All that one statement works with.
+ *
+ * @param refresh that of the materialized view whose query the statement is
+ */
 public record Scope(
-    Services services, Caller caller, Activity activity, List<Expr.Constant> parameters) {
+    Services services, Caller caller, Activity activity, List<Expr.Constant> parameters, @Nullable Refresh refresh) {
+  public Scope(Services services, Caller caller, Activity activity, List<Expr.Constant> parameters) {
+    this(services, caller, activity, parameters, null);
+  }
+
+  Optional<RelationEntry> refreshing() {
+    return Optional.ofNullable(refresh).map(Refresh::entry);
+  }
+
+  /** For whom its plans run. */
+  Submitter submitter() {
+    return refresh == null ? caller : refresh;
+  }
+
   public String user() {
     return caller.user();
   }

@@ -60,7 +60,7 @@ public final class StatementCatalog implements CatalogView {
   }
 
   StatementCatalog(Scope scope, BindingEffects effects) {
-    this(scope, scope.caller().refreshing().orElse(null), effects);
+    this(scope, scope.refreshing().orElse(null), effects);
   }
 
   private StatementCatalog(Scope scope, @Nullable RelationEntry inside, BindingEffects effects) {
@@ -298,7 +298,7 @@ public final class StatementCatalog implements CatalogView {
   private void require(Need need) {
     RelationEntry view =
         inside == null || inside.routine().isPresent()
-            ? scope.caller().refreshing().orElse(null)
+            ? scope.refreshing().orElse(null)
             : inside;
     scope.require(view == null ? need : new Need.InView(view, need));
   }
@@ -316,9 +316,7 @@ public final class StatementCatalog implements CatalogView {
     if (model.fallback() != null) {
       effects.gateways.add(model.fallback().name());
     }
-    return scope
-        .caller()
-        .refreshing()
+    return scope.refreshing()
         .flatMap(RelationEntry::materialized)
         .map(view -> ViewFiles.keepingAnswers(model, view.answers()))
         .orElse(model);

@@ -34,6 +34,11 @@ public final class Writes {
   /** No schema can have this name. */
   private static final String SCRATCH_SCHEMA = "";
 
+  /** So many tiny files are merged before the commit. Nobody waits for a job to do that. */
+  private static final int TOO_MANY_FILES = 256;
+
+  private static final int TOO_MANY_FILES_OF_A_JOB = 16;
+
   private final Scope scope;
   private final Queries queries;
 
@@ -155,10 +160,14 @@ public final class Writes {
     return files.stream().mapToLong(WrittenFile::rows).sum();
   }
 
-  /** Rows that reach many writers, each for many partitions, leave too many files. */
+  /** Many writers, partitions or pieces can leave too many files. */
   private void mergeScattered(Table before, List<WrittenFile> written) {
+    int tooMany = scope.activity().isJob() ? TOO_MANY_FILES_OF_A_JOB : TOO_MANY_FILES;
+    if (written.size() < tooMany || before.name().schema().equals(SCRATCH_SCHEMA)) {
+      return;
+    }
     List<String> scattered = before.scatteredFiles(written);
-    if (!scattered.isEmpty()) {
+    if (scattered.size() >= tooMany) {
       Table after = scope.transaction().changeTables().table(before.name()).orElseThrow();
       Compaction.merge(scope, after, scattered);
     }

@@ -13,11 +13,7 @@ public final class SmallFiles {
   private static final long SMALL_BYTES = 32 << 20;
   private static final int MOST_IN_A_GROUP = 200;
 
-  /**
-   * A write merges its own files if it has made so many that are this small, several a partition.
-   */
-  private static final int SCATTERED_FILES = 256;
-
+  /** A write merges its own files if many are this small, several a partition. */
   private static final long TINY_BYTES = 2 << 20;
   private static final int FILES_A_PARTITION = 2;
 
@@ -31,14 +27,13 @@ public final class SmallFiles {
         .toList();
   }
 
-  /** Of the files of one write, those that it should merge before it commits. Usually none. */
+  /** Of the files of one write, the tiny ones that share a partition with several others. */
   public static List<DataFile> scattered(PartitionSpec spec, List<DataFile> written) {
-    List<DataFile> surplus =
-        byPartition(spec, written, TINY_BYTES).stream()
+    return byPartition(spec, written, TINY_BYTES).stream()
             .filter(partition -> partition.size() > FILES_A_PARTITION)
             .flatMap(List::stream)
             .toList();
-    return surplus.size() >= SCATTERED_FILES ? surplus : List.of();
+    
   }
 
   /** Each partition's small files, in groups that would make one file that is no longer small. */

@@ -105,13 +105,18 @@ final class Meetings {
   void hold(List<Meeting> meetings) throws SQLException {
     for (Meeting meeting : meetings) {
       key += 3;
+      boolean replaced = meeting.slow == Kind.INSERT && meeting.quick == Kind.COPY_AND_SWAP;
+      if (replaced) {
+        // A copy of a copy differs in nothing but its id.
+        run(quick, meeting.quick.script, key);
+      }
       boolean committed = hold(meeting);
       boolean tolerated =
           (meeting.slow == Kind.INSERT && TOLERANT.contains(meeting.quick))
               || (meeting.quick == Kind.INSERT && TOLERANT.contains(meeting.slow));
       assertThat(committed || !tolerated).as("%s commits", meeting).isTrue();
       // Its files would lie in the folder of a dropped table, and be collected with that.
-      assertThat(committed && meeting.slow == Kind.INSERT && meeting.quick == Kind.COPY_AND_SWAP)
+      assertThat(committed && replaced)
           .as("%s commits", meeting)
           .isFalse();
       check(meeting);

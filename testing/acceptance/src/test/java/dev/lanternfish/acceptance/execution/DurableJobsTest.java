@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
+import java.nio.file.Path;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -257,21 +259,33 @@ class DurableJobsTest {
       sql.run(
           "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 7919 % 1000 END FROM generate_series(" + part + ", 299999, 3) i");
     }
-    sql.run(
-        "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
+    List<Path> before = dataFiles();
+ sql.run( "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
     sql.run("WAIT FOR JOB sorted");
 
     assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM sorted"))
         .containsExactly(List.of("300000", "300000"));
     String rank = "(4 - coalesce(kind, '4')::int) * 10000 + coalesce(size + 1, 0)::int";
-    List<Integer> ends =
-        sql
-            .rows("SELECT min(%1$s), max(%1$s) FROM sorted GROUP BY \"$path\" ORDER BY 1, 2".formatted(rank))
-            .stream()
-            .flatMap(List::stream)
-            .map(Integer::valueOf)
+    List<String> ranges =
+        dataFiles().stream()
+            .filter(file -> !before.contains(file))
+            .map(file -> "SELECT min(%1$s), max(%1$s) FROM read_parquet('%2$s')".formatted(rank, file))
             .toList();
-    assertThat(ends).hasSizeGreaterThanOrEqualTo(2 * 5).isSorted();
+    assertThat(ranges).hasSizeGreaterThan(4);
+    assertThat(sql.rows(String.join(" UNION ALL ", ranges) + " ORDER BY 1, 2"))
+        .flatMap(row -> row.stream().map(Integer::valueOf).toList())
+        .isSortedAccordingTo(Comparator.comparingInt(end -> end));
+  }
+
+  private static List<Path> dataFiles() {
+    Path root = cluster.dir().resolve("store");
+    try (ObjectStore store = new DirectoryStore(root)) {
+      return store.list("tables/").stream()
+          .map(ObjectStore.Listed::key)
+          .filter(key -> key.endsWith(".parquet"))
+          .map(root::resolve)
+          .toList();
+    }
   }
 
   private List<Long> ids(String job) throws SQLException {
@@ -279,6 +293,32 @@ class DurableJobsTest {
     return sql.rows("SELECT id FROM " + job).stream()
         .map(row -> Long.valueOf(row.getFirst()))
         .toList();
+  }
+
+  @Test
+  void aJobMergesTheSmallFilesOfItsPieces() throws Exception {
+    sql.run("CREATE TABLE weekly (id bigint, week bigint) WITH (partitioning = 'week')");
+    sql.run("SUBMIT JOB weekly AS INSERT INTO weekly SELECT i, i % 3 FROM generate_series(1, 400000) i ORDER BY i");
+    assertThat(sql.rows("WAIT FOR JOB weekly")).containsExactly(List.of("weekly", "committed", "400000"));
+
+    assertThat(sql.number("SELECT files FROM system.relations WHERE name = 'weekly'")).isEqualTo(3);
+    assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM weekly"))
+        .containsExactly(List.of("400000", "400000"));
+  }
+
+  @Test
+  void aNewColumnRuleStopsAJobThatBreaksIt() throws Exception {
+    define("ruled", "CREATE");
+    rig.createTickets("private", 1, 10);
+    cluster.gateway().configure(Map.of("stalled", true));
+    submit("ruled", CREATE + "private");
+    Rig.eventually().until(() -> traffic("ruled").arrivals > 0);
+
+    sql.run("ALTER TABLE private ALTER body SET (models = '')");
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB ruled"))
+        .hasFieldOrPropertyWithValue("SQLState", "42501")
+        .hasMessageContaining("may not be sent");
+    sql.run("DROP JOB ruled");
   }
 
   @Test
