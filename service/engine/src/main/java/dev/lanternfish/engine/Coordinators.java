@@ -43,11 +43,15 @@ public final class Coordinators {
   /** Fails at once, so that the client moves to another coordinator. */
   public void checkNotCutOff() {
     if (isCutOff()) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "coordinator \"%s\" is cut off from the cluster's keeper: use another one, or try again"
-              .formatted(self().name()));
+      throw cutOff();
     }
+  }
+
+  public SqlException cutOff() {
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "coordinator \"%s\" is cut off from the cluster's keeper: use another one, or try again"
+            .formatted(self().name()));
   }
 
   /** Whether the other nodes take this one for lost. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine;
 
+import java.util.function.Supplier;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.engine.activity.Activities;
@@ -28,7 +30,12 @@ public record Services(
     UsageLedger usage,
     DailyLimits limits) {
   public Work begin() {
-    return new Work(tables.begin(), storage);
+    return begin(catalog::snapshot);
+  }
+
+  /** See {@link Tables#begin(Supplier)}. */
+  public Work begin(Supplier<CatalogSnapshot> newest) {
+    return new Work(tables.begin(newest), storage);
   }
 
   /** Starts a transaction on a version of the catalog that is pinned. */

@@ -50,10 +50,15 @@ public final class Tables {
 
   /** Starts a transaction that sees every commit acknowledged so far. */
   public Transaction begin() {
+    return begin(catalog::snapshot);
+  }
+
+  /** Takes a way to read the catalog that gives no older one than this process has seen. */
+  public Transaction begin(Supplier<CatalogSnapshot> newest) {
     Object beginning = new Object();
     openVersions.put(beginning, catalog.cached().version());
     try {
-      CatalogSnapshot base = catalog.snapshot();
+      CatalogSnapshot base = newest.get();
       return open(new Transaction(this, storage, base, new FileNames(base, false)), base);
     } finally {
       openVersions.remove(beginning);

@@ -285,7 +285,11 @@ public final class Transaction implements AutoCloseable {
    * valid, and earlier snapshots stay readable until the transaction is closed.
    */
   public void refresh() {
-    CatalogSnapshot newest = tables.catalog().snapshot();
+    refresh(tables.catalog().snapshot());
+  }
+
+  /** The same, for a caller that has just read the catalog. */
+  public void refresh(CatalogSnapshot newest) {
     if (newest.version() != base.version()) {
       moveTo(newest, true);
     }

@@ -162,6 +162,16 @@ public final class Activity {
     }
   }
 
+  /** Waits for a result, but throws as soon as the statement is cancelled. */
+  public <T> T await(CompletableFuture<T> result) {
+    CompletableFuture.anyOf(result.exceptionally(_ -> null), cancelled).join();
+    checkNotCancelled();
+    if (result.isCompletedExceptionally()) {
+      throw SqlException.from(result.exceptionNow());
+    }
+    return result.join();
+  }
+
   /** Sleeps, but throws as soon as the statement is cancelled. */
   public void pause(Duration time) {
     try {

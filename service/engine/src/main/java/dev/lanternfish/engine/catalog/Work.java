@@ -86,9 +86,9 @@ public final class Work implements AutoCloseable {
     return staged.catalog().version();
   }
 
-  /** Makes every commit acknowledged so far visible. */
-  public void refresh() {
-    staged.refresh();
+  /** See {@link Transaction#refresh}. */
+  public void refresh(CatalogSnapshot newest) {
+    staged.refresh(newest);
   }
 
   public Table table(RelationEntry relation) {

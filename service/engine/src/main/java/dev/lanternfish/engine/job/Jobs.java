@@ -45,6 +45,8 @@ public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
   private static final Method<Boolean, JobEntry[]> CLAIMS =
       new Method<>("jobs.claims", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
+  private static final Method<Boolean, JobEntry[]> RUNNING =
+      new Method<>("jobs.running", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
   private static final Method<String, Boolean> CHANGED =
       new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
 
@@ -63,7 +65,8 @@ public final class Jobs {
 
   public Jobs(Services services) {
     this.services = services;
-    services.coordinators().answer(CLAIMS, _ -> claims());
+    services.coordinators().answer(CLAIMS, _ -> readsCatalog() ? running() : new JobEntry[0]);
+ services.coordinators().answer(RUNNING, _ -> running());
     services.coordinators().answer(CHANGED, this::applyChange);
     services.coordinators().answer(VERSION, _ -> services.catalog().cached().version());
   }
@@ -153,11 +156,11 @@ public final class Jobs {
   /** The jobs that the user may see, with their holders' latest figures. */
   public static List<JobEntry> list(Scope scope) {
     Map<String, Progress> live = new HashMap<>();
-    scope.services().coordinators().askAll(CLAIMS, true).stream()
+    scope.services().coordinators().askAll(RUNNING, true).stream()
         .flatMap(Arrays::stream)
         .forEach(claim -> live.put(claim.queryId(), claim.progress()));
     Principal viewer = scope.principal();
-    var catalog = new Draft(scope.services().catalog().snapshot());
+    var catalog = new Draft(scope.services().catalog().cached());
     return Stream.concat(
             catalog.list(Schedule.RUNS).stream(), catalog.list(JobEntry.KEYSPACE).stream())
         .filter(job -> viewer.oversees(job.user()))
@@ -252,9 +255,9 @@ public final class Jobs {
     return runs.values().stream().filter(JobRun::isAlive).toList();
   }
 
-  private JobEntry[] claims() {
+  private JobEntry[] running() {
     return runs.values().stream()
-        .filter(run -> readsCatalog() && run.isAlive())
+        .filter(JobRun::isAlive)
         .map(run -> run.job().withProgress(run.progress()))
         .toArray(JobEntry[]::new);
   }

@@ -26,7 +26,7 @@ public final class Explains {
       return MaterializedViews.explain(scope, view);
     }
     BoundStatement bound = new Queries(scope).binder().bind(statement, scope.parameters());
-    new ColumnRules(scope, bound).check();
+    new ColumnRules(scope, bound).require();
     return new Writes(scope).explain(bound);
   }
 

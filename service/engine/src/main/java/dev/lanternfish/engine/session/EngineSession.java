@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.session;
 
+import java.util.concurrent.CompletableFuture;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -313,6 +315,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public CatalogSnapshot newestCatalog() {
+    return runner.await(
+        CompletableFuture.supplyAsync(services.catalog()::snapshot, Thread::startVirtualThread));
+  }
+
+  @Override
   public void checkSession(Draft committed) {
     Optional<SqlException> refusal = login.refusal(committed).or(() -> temporaries.loss(committed));
     if (refusal.isPresent()) {
@@ -328,7 +336,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   /** Fails unless a statement that began earlier is still allowed. */
   void checkMayResume(Activity activity) {
-    checkSession(new Draft(services.catalog().snapshot()));
+    checkSession(new Draft(newestCatalog()));
     activity.cancelUnlessAllowed(services.catalog()::cached);
     activity.checkNotCancelled();
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.core.expr.Expr;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -46,7 +47,8 @@ final class PortalRunner {
   private final Activities activities;
   private final Client client;
   private final Dispatcher dispatcher;
-  private boolean listing = true;
+  private volatile boolean listing = true;
+  private volatile long requestNanos;
   private volatile @Nullable Activity current;
   private volatile @Nullable SqlException abandoned;
 
@@ -172,7 +174,7 @@ final class PortalRunner {
               activity,
               () ->
                   dispatcher.describe(
-                      session.startStatement(activity, List.of()), statement, declaredTypes));
+                      start(activity, statement, List.of()), statement, declaredTypes));
       checkNotStopped();
       return signature;
     } catch (SqlException e) {
@@ -229,13 +231,37 @@ final class PortalRunner {
     }
   }
 
+  /** Waits on behalf of the running statement. */
+  <T> T await(CompletableFuture<T> result) {
+    return requireNonNull(current).await(result);
+  }
+
+  /**
+   * Fails a request that has waited for the cluster for as long as it had run before. So a client
+   * with little to lose soon moves on, and a long statement outlasts a short cut.
+   */
+  void giveUpIfCutOffLonger(long cutAtNanos, SqlException reason) {
+    if (listing && hasRequest() && System.nanoTime() - cutAtNanos > cutAtNanos - requestNanos) {
+      cancel(reason);
+    }
+  }
+
+  private Scope start(Activity activity, Statement statement, List<Expr.Constant> parameters) {
+    Scope scope = session.startStatement(activity, parameters);
+    if (statement instanceof DataStatement.Query query && Monitoring.isStoreSilent(scope)) {
+      transaction.skipStoreIf(() -> Monitoring.onlyWatches(scope, query));
+    }
+    return scope;
+  }
+
   void stopListing() {
     listing = false;
   }
 
   void requestBegun() {
     if (request == null) {
-      request = new CompletableFuture<>();
+ requestNanos = System.nanoTime();
+ request = new CompletableFuture<>();
     }
   }
 
@@ -305,7 +331,7 @@ final class PortalRunner {
   }
 
   private Result open(Portal portal, Statement statement, long maxRows) {
-    Scope scope = session.startStatement(requireNonNull(portal.activity()), portal.parameters());
+    Scope scope = start(requireNonNull(portal.activity()), statement, portal.parameters());
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import dev.lanternfish.cluster.protocol.Timing;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -50,6 +51,9 @@ public final class Sessions {
 
   /** The temporary schemas that had no session at the last clean-up. */
   private Set<String> unclaimed = Set.of();
+
+  /** When this coordinator last heard a keeper, if it is cut off. */
+  private long cutAtNanos = System.nanoTime();
 
   public Sessions(Services services, Jobs jobs) {
     this.services = services;
@@ -117,6 +121,17 @@ public final class Sessions {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS, "too many connections for role \"" + login.user() + "\"");
     }
+  }
+
+  /** While this coordinator is cut off, fails the statements that have waited long enough. */
+  public void giveUpIfCutOff() {
+    Coordinators coordinators = services.coordinators();
+    if (!coordinators.isCutOff()) {
+      cutAtNanos = System.nanoTime() - Timing.SILENCE;
+      return;
+    }
+    SqlException reason = coordinators.cutOff();
+    open.values().forEach(session -> session.runner().giveUpIfCutOffLonger(cutAtNanos, reason));
   }
 
   /** Ends the sessions of the users who were dropped, or may no longer log in. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -32,6 +33,9 @@ final class TransactionBlock {
   interface Host {
     /** Throws if the client has gone or cancelled. It runs just before the commit point. */
     void checkNotStopped();
+
+    /** Reads the store, and throws as soon as the statement is cancelled. */
+    CatalogSnapshot newestCatalog();
 
     /** Throws, and ends the session, unless it may go on under this catalog. */
     void checkSession(Draft committed);
@@ -148,15 +152,36 @@ final class TransactionBlock {
       return work;
     }
     if (work == null) {
-      work = services.begin();
-    } else if (settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
-      newest = services.catalog().snapshot();
-    } else {
-      work.refresh();
+      work = services.begin(host::newestCatalog);
+    } else if (keepsSnapshot()) {
+ newest = host.newestCatalog();
+ } else {
+ work.refresh(host.newestCatalog());
     }
     stale = false;
     host.checkSession(new Draft(services.catalog().cached()));
     return work;
+  }
+
+  private boolean keepsSnapshot() {
+    return settings().get(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+  }
+
+  /** Lets the statement do without the store, if it passes a test on the catalog as last read. */
+  void skipStoreIf(BooleanSupplier test) {
+    if (keepsSnapshot()) {
+      return;
+    }
+    if (work == null) {
+      work = services.begin(services.catalog()::cached);
+    }
+    stale = false;
+    boolean passed = false;
+    try {
+      passed = test.getAsBoolean();
+    } finally {
+      stale = !passed;
+    }
   }
 
   /** See {@link Caller#definitions}. */

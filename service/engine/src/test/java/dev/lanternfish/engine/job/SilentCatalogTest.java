@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.job;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.session.LocalSession;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.engine.activity.Activity;
@@ -51,5 +55,31 @@ class SilentCatalogTest {
         catalogAnswers.complete(null);
       }
     }
+  }
+
+  @Test
+  void onlyAQueryOfWhatRunsDoesWithoutTheCatalogAndTheOthersCanBeStopped() throws Exception {
+    try (var node = new ScriptedCoordinator("node", withHeldCatalog());
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query("SET statement_timeout = 200");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        assertTimesOut(session, "SELECT * FROM system.jobs");
+        await().atMost(PATIENCE).until(() -> node.catalog.silence().toSeconds() > 2);
+        assertTimesOut(session, "SELECT * FROM system.jobs, pg_class");
+        assertTimesOut(session, "SELECT * FROM made_elsewhere");
+
+        session.query("SET statement_timeout = 0");
+        var jobs = session.run("SELECT name, waiting_for FROM system.jobs", 10);
+        node.nextPlan().end.complete(null);
+        assertThat(jobs.join().error()).isNull();
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
+  private static void assertTimesOut(LocalSession session, String sql) {
+    assertThatThrownBy(() -> session.query(sql)).hasMessageContaining("statement timeout");
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -43,6 +44,9 @@ public final class Catalog {
   /** The number of the last entry that this process sent and never learned the fate of. */
   private volatile long undecided;
 
+  /** When the first read began that has had no answer since, or null. */
+  private volatile @Nullable Long unansweredSince;
+
   /** Whether the thread that holds the writing lock is owed an interrupt. */
   private boolean interrupted;
 
@@ -70,7 +74,11 @@ public final class Catalog {
 
   /** The catalog with every commit acknowledged so far, by any process. Costs two reads or more. */
   public CatalogSnapshot snapshot() {
+    if (unansweredSince == null) {
+      unansweredSince = sleeper.nanoTime();
+    }
     CatalogSnapshot current = reader.catchUp();
+    unansweredSince = null;
     long number = current.version() + 1;
     if (number != undecided) {
       return current;
@@ -85,6 +93,13 @@ public final class Catalog {
     if (Head.read(store).isEmpty()) {
       throw StoreException.missing(store.uri(Head.KEY));
     }
+  }
+
+  /** For how long every {@link #snapshot} has waited or failed. */
+  public Duration silence() {
+    return unansweredSince instanceof Long since
+        ? Duration.ofNanos(sleeper.nanoTime() - since)
+        : Duration.ZERO;
   }
 
   /** The newest version that this process has seen, without asking the store. */

@@ -257,7 +257,7 @@ class DurableJobsTest {
     sql.run("CREATE TABLE shuffled (id bigint, kind text, size float8)");
     for (int part = 0; part < 3; part++) {
       sql.run(
-          "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 7919 % 1000 END FROM generate_series(" + part + ", 299999, 3) i");
+          "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 919 % 1000 END FROM generate_series(" + part + ", 299999, 3) i");
     }
     List<Path> before = dataFiles();
  sql.run( "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");

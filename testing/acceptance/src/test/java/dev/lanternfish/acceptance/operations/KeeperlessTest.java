@@ -1,5 +1,8 @@
 package dev.lanternfish.acceptance.operations;
 
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -24,16 +27,26 @@ class KeeperlessTest {
 
   @Test
   void itRefusesStatementsAndConnectionsUntilThereIsOne() throws Exception {
-    try (Sql sql = cluster.connect()) {
+    try (Sql sql = cluster.connect();
+        Sql waiting = cluster.connect()) {
+      cluster.gateway().configure(Map.of("stalled", true));
+      waiting.run("SUBMIT JOB stalled AS CREATE TABLE stalled AS SELECT ai_complete('stalled')");
+      var wait = new FutureTask<>(() -> waiting.rows("WAIT FOR JOB stalled"));
+      Thread.startVirtualThread(wait);
+
       // A ledger of a later format unseats the keeper, and lets nobody take over.
       Path blocker = ledger(newestLedger() + 4);
       Files.writeString(blocker, "{\"format\": 99}");
       await().atMost(PATIENCE).untilAsserted(() -> assertRefused(() -> sql.run("SELECT 1")));
       assertRefused(cluster::connect);
 
+      assertThatThrownBy(() -> wait.get(1, TimeUnit.MINUTES)).hasMessageContaining("cut off");
+
+      cluster.gateway().configure(Map.of("stalled", false));
       Files.delete(blocker);
       await().atMost(PATIENCE).ignoreExceptions().until(() -> sql.number("SELECT 1") == 1);
       assertThat(sql.rows("SELECT ai_complete('again')")).hasSize(1);
+      waiting.run("WAIT FOR JOB stalled");
     }
   }
 
