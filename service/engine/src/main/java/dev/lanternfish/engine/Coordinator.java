@@ -143,7 +143,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
- tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
+    tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
     tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::flush));

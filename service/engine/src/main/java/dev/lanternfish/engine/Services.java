@@ -1,7 +1,5 @@
 package dev.lanternfish.engine;
 
-import java.util.function.Supplier;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.engine.activity.Activities;
@@ -12,8 +10,10 @@ import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
+import java.util.function.Supplier;
 
 /** The parts of a coordinator that its statements share. */
 public record Services(

@@ -64,7 +64,8 @@ final class Accountant {
             gateway,
             account.shares().stream().filter(s -> s.shards() > 0).map(Share::holder).toList());
     for (Share share : account.shares()) {
-      holdings.put(share.holder(), new Holding(firstLedger, () -> oldHoldEnd.applyAsLong(share.holder())));
+      holdings.put(
+          share.holder(), new Holding(firstLedger, () -> oldHoldEnd.applyAsLong(share.holder())));
     }
     adopt(account);
   }

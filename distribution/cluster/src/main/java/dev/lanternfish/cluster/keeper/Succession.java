@@ -1,7 +1,5 @@
 package dev.lanternfish.cluster.keeper;
 
-import java.util.HashMap;
-import java.util.Map;
 import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
 import static dev.lanternfish.cluster.protocol.Timing.HOLD;
 import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
@@ -9,7 +7,9 @@ import static dev.lanternfish.cluster.protocol.Timing.LONG_HOLD;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,9 @@ final class Succession {
         unheard.stream()
             .filter(voter -> voter.hasAddressOf(peer) || voter.equals(beat.replaces()))
             .toList();
-    spokenFor.stream().filter(voter -> !voter.equals(peer)).forEach(dead -> deadSince.put(dead, now));
+    spokenFor.stream()
+        .filter(voter -> !voter.equals(peer))
+        .forEach(dead -> deadSince.put(dead, now));
     if (unheard.removeAll(spokenFor) && isFenced()) {
       oldHoldEnd = Math.min(oldHoldEnd, now + HOLD);
     }

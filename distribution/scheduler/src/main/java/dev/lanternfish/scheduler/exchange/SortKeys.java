@@ -1,9 +1,9 @@
 package dev.lanternfish.scheduler.exchange;
 
-import dev.lanternfish.expr.key.Ordering;
-import dev.lanternfish.exec.page.PageCodec;
-import dev.lanternfish.core.type.Values;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.expr.key.Ordering;
 import dev.lanternfish.plan.SortKey;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;

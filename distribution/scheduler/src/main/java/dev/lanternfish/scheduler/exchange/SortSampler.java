@@ -1,11 +1,12 @@
 package dev.lanternfish.scheduler.exchange;
 
-import static java.util.Objects.requireNonNull;
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
-import dev.lanternfish.exec.page.PageCodec;
-import dev.lanternfish.core.type.Values;
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.exchange.Inlet;
+import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.plan.Sort;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
@@ -63,7 +64,8 @@ public final class SortSampler implements Inlet {
     return pages.stream()
         .map(bytes -> PageCodec.decode(Slices.wrappedBuffer(bytes)))
         .flatMap(page -> Values.rows(sampleTypes(keys), page).stream())
-        .map(row -> new Sample(row.subList(0, row.size() - 1), (Long) requireNonNull(row.getLast())))
+        .map(
+            row -> new Sample(row.subList(0, row.size() - 1), (Long) requireNonNull(row.getLast())))
         .toList();
   }
 

@@ -22,7 +22,8 @@ import java.util.Map;
  * @param units the ids of all that it read
  * @param resumes how often its job had been resumed
  * @param files its rows, if another stage reads them
- * @param pages its rows, encoded, if they are the statement's result; or samples of the files' keys, if those are sorted
+ * @param pages its rows, encoded, if they are the statement's result; or samples of the files'
+ *     keys, if those are sorted
  * @param cut whether it stopped at a LIMIT, and so may have left rows of its units unread
  */
 public record Piece(

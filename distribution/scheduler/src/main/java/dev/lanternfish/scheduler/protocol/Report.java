@@ -27,7 +27,8 @@ public record Report(
    * @param droppedRows those that model predicates have rejected
    * @param exhausted whether a piece has passed on to its calls all that it read ahead
    * @param waitsForQuota whether more tasks would only lengthen the queue for the gateway
-   * @param pages the encoded output of a finished piece, or samples of it if it is sorted and in {@code files}
+   * @param pages the encoded output of a finished piece, or samples of it if it is sorted and in
+   *     {@code files}
    */
   public record Task(
       int fragment,

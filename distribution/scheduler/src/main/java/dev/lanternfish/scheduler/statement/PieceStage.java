@@ -97,7 +97,8 @@ final class PieceStage {
           || (coverage.isComplete() && coverage.finished().stream().noneMatch(Piece::cut));
     }
     return coverage.isComplete()
-        || (wantedRows != Limit.ALL && coverage.finished().stream().mapToLong(Piece::stagedRows).sum() >= wantedRows);
+        || (wantedRows != Limit.ALL
+            && coverage.finished().stream().mapToLong(Piece::stagedRows).sum() >= wantedRows);
   }
 
   /** Whether a piece that gave so many rows stopped short of its last. */
@@ -174,7 +175,8 @@ final class PieceStage {
         limited == null
             ? input.fragment
             : limited.fragment(limited.allowance(first.getFirst().position(), open));
-    boolean alone = input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE || limited != null;
+    boolean alone =
+        input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE || limited != null;
     int tasks =
         input.shape == StageShape.WHOLE || limited != null
             ? 1
@@ -183,7 +185,11 @@ final class PieceStage {
     boolean oneReader = alone || (readsAhead && first.getFirst().rows() >= SplitRequest.PIECE_ROWS);
     TaskSpec.Size size =
         Layout.size(
-            input.fragment, tasks, coverage.rows(), oneReader ? 1 : input.units.size(), input.scanned);
+            input.fragment,
+            tasks,
+            coverage.rows(),
+            oneReader ? 1 : input.units.size(),
+            input.scanned);
     OpenPiece piece =
         new OpenPiece(
             new Placement(

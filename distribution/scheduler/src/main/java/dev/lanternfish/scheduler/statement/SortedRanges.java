@@ -47,11 +47,15 @@ final class SortedRanges {
   SortedRanges(RemoteSource source, List<Piece> runs) {
     this.runs = runs;
     keys = new SortKeys(source.types(), source.mergeKeys());
-    order = Comparator.comparing(Mark::key, keys).thenComparingInt(Mark::run).thenComparingLong(Mark::row);
+    order =
+        Comparator.comparing(Mark::key, keys)
+            .thenComparingInt(Mark::run)
+            .thenComparingLong(Mark::row);
     runs.forEach(run -> marks.add(marksOf(run, marks.size())));
 
     long all = runs.stream().mapToLong(Piece::stagedRows).sum();
-    long wanted = Math.max(all / MOST_RANGES, Math.clamp(all / USUAL_RANGES, LEAST_ROWS, MOST_ROWS));
+    long wanted =
+        Math.max(all / MOST_RANGES, Math.clamp(all / USUAL_RANGES, LEAST_ROWS, MOST_ROWS));
     long rows = 0;
     for (Mark mark : marks.stream().flatMap(List::stream).sorted(order).toList()) {
       if (rows >= wanted) {

@@ -1,20 +1,20 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.Collection;
-import dev.lanternfish.scheduler.piece.Piece;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.StageKey;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.tables.Split;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a stage reads, once those before it have finished, and the units that it falls into. */
 final class StageInput {

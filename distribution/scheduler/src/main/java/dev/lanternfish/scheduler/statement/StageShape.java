@@ -33,9 +33,9 @@ enum StageShape {
     List<RemoteSource> divided = dividedInputs(plan, fragment);
     if (fragment.placement() != Fragment.Placement.WORKERS) {
       if (SortedRanges.fit(plan, fragment)) {
- return KEY_RANGES;
- }
- return asksInOrder(fragment) ? RANGES : WHOLE;
+        return KEY_RANGES;
+      }
+      return asksInOrder(fragment) ? RANGES : WHOLE;
     }
     if (fragment.scan().isPresent() || divided.isEmpty()) {
       return fragment.scan().isPresent() && divided.isEmpty() ? ANY_ROWS : WHOLE;

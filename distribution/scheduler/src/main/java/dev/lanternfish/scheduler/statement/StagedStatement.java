@@ -226,7 +226,9 @@ final class StagedStatement implements Execution {
         stages.put(fragment.id(), newStage(fragment));
       }
       if (stages.get(fragment.id()) instanceof PieceStage stage && !stage.isComplete()) {
-        stage.openPieces(nodesFor(stage.input), this::nextSplit).forEach(piece -> start(stage, piece));
+        stage
+            .openPieces(nodesFor(stage.input), this::nextSplit)
+            .forEach(piece -> start(stage, piece));
         if (recorder != null && stage.input.shape.dealsSplits()) {
           recorder.dealt(stage.input.key, stage.coverage.dealt());
         }
@@ -249,7 +251,8 @@ final class StagedStatement implements Execution {
   }
 
   private PieceStage newStage(Fragment fragment) {
-    StageInput input = new StageInput(statement, fragment, id -> stage(id).coverage.finished(), buckets);
+    StageInput input =
+        new StageInput(statement, fragment, id -> stage(id).coverage.finished(), buckets);
     List<Piece> earlier = new ArrayList<>(log == null ? List.of() : log.pieces(input.key));
     earlier.addAll(lastFragments.contains(fragment.id()) ? carried : List.of());
     PieceStage stage = newStage(input, earlier);
@@ -289,7 +292,9 @@ final class StagedStatement implements Execution {
   private List<Peer> nodesFor(StageInput input) {
     restingUntilNanos.values().removeIf(until -> System.nanoTime() - until > 0);
     List<Peer> nodes =
-        input.fragment.placement() == Fragment.Placement.COORDINATOR && input.shape != StageShape.KEY_RANGES ? List.of(statement.node.rpc().self())
+        input.fragment.placement() == Fragment.Placement.COORDINATOR
+                && input.shape != StageShape.KEY_RANGES
+            ? List.of(statement.node.rpc().self())
             : statement.workers.usable();
     return nodes.stream().filter(node -> !restingUntilNanos.containsKey(node)).toList();
   }

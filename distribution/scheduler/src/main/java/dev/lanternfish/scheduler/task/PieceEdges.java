@@ -1,12 +1,5 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.scheduler.exchange.RangeReader;
-import dev.lanternfish.scheduler.exchange.SortKeys;
-import dev.lanternfish.scheduler.exchange.SortSampler;
-import dev.lanternfish.exec.exchange.Inlet;
-import java.util.ArrayList;
-import java.util.function.Function;
-import dev.lanternfish.tables.PageSource;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,6 +7,7 @@ import dev.lanternfish.exec.Futures;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
+import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
@@ -26,12 +20,17 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.scheduler.exchange.RangeReader;
+import dev.lanternfish.scheduler.exchange.SortKeys;
+import dev.lanternfish.scheduler.exchange.SortSampler;
 import dev.lanternfish.scheduler.exchange.StagedReader;
 import dev.lanternfish.scheduler.exchange.StagedWriter;
 import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Split;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +39,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -128,13 +128,14 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
       splits = () -> completedFuture(new TaskMethods.NextSplit(given.poll()));
     }
     // Only the rows of a single task can have an order.
-    boolean ordered = spec.fragment().placement() != Fragment.Placement.WORKERS && input.range() == null;
+    boolean ordered =
+        spec.fragment().placement() != Fragment.Placement.WORKERS && input.range() == null;
     int readers = input.splits() == null ? spec.size().scanDrivers() : input.splits().size();
     return edges.read(
         ordered ? 1 : Math.clamp(readers, 1, planner.drivers()),
         StagedReader.MEMORY_BYTES,
         splits,
- input.range() instanceof PieceSpec.Range range ? within(range, input, open) : open,
+        input.range() instanceof PieceSpec.Range range ? within(range, input, open) : open,
         List.of(),
         transform,
         node,

@@ -113,7 +113,8 @@ final class LocalAnswers implements AutoCloseable {
     }
   }
 
-  private synchronized void copy(long shelf, long series, List<Entry> entries, boolean evenUnknown) {
+  private synchronized void copy(
+      long shelf, long series, List<Entry> entries, boolean evenUnknown) {
     Iterator<@Nullable Place> places = index.get(keys(shelf, entries)).iterator();
     List<Entry> wanted = new ArrayList<>();
     for (Entry entry : entries) {

@@ -29,7 +29,9 @@ final class Flight {
 
   /** One ask. It hears one of the last two, unless it leaves first. */
   abstract static class Waiter extends Chain.Element<Waiter> {
-    /** It is in no queue for a permit: a request has left, perhaps before it came, or it is held. */
+    /**
+     * It is in no queue for a permit: a request has left, perhaps before it came, or it is held.
+     */
     abstract void departed();
 
     abstract void answer(Result result, Frame.Source source);

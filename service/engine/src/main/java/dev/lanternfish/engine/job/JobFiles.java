@@ -1,9 +1,6 @@
 package dev.lanternfish.engine.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Suppliers;
-import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Services;
@@ -13,7 +10,6 @@ import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.Tables;
@@ -82,15 +78,6 @@ final class JobFiles {
           latest.put(Entry.KEYSPACE, job.name(), new Entry(resumes, segments));
         };
     catalog.commit(link::changeOf);
-  }
-
-  /** What the first run to store anything under the name stored. */
-  byte[] once(String name, Supplier<byte[]> make) {
-    String key = folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
-    if (store.stat(key).isEmpty()) {
-      store.putIfAbsent(key, Sealed.write(make.get()));
-    }
-    return Sealed.read(store.require(key, () -> store.get(key)), byte[].class, store.uri(key));
   }
 
   /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */

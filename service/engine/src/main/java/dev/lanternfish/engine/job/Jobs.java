@@ -66,7 +66,7 @@ public final class Jobs {
   public Jobs(Services services) {
     this.services = services;
     services.coordinators().answer(CLAIMS, _ -> readsCatalog() ? running() : new JobEntry[0]);
- services.coordinators().answer(RUNNING, _ -> running());
+    services.coordinators().answer(RUNNING, _ -> running());
     services.coordinators().answer(CHANGED, this::applyChange);
     services.coordinators().answer(VERSION, _ -> services.catalog().cached().version());
   }

@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.SqlState;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
@@ -95,7 +95,8 @@ final class BindingEffects {
         String action = "calling the new gateway \"" + gateway + "\"";
         if (scope.refreshing().isPresent()) {
           throw new SqlException(
-              SqlState.ACTIVE_SQL_TRANSACTION, "commit before " + action + " in a materialized view");
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "commit before " + action + " in a materialized view");
         }
         scope.caller().commitBefore(action);
         return true;

@@ -2,7 +2,6 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Principal;
-import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -11,8 +10,6 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The session or job on whose behalf a statement runs. */
@@ -47,14 +44,6 @@ public interface Caller extends Submitter {
 
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
-
-  /**
-   * Something that a statement makes once and builds on, such as a model that it has trained. A job
-   * stores it under the name, so that all its runs get the same. May block.
-   */
-  default byte[] once(String name, Supplier<byte[]> make) {
-    return make.get();
-  }
 
   /**
    * Commits what an implicit transaction has staged so far, for an action that other nodes can only

@@ -1,13 +1,10 @@
 package dev.lanternfish.engine.query;
 
-import java.util.stream.Stream;
-import dev.lanternfish.engine.catalog.Need;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.ColumnRule;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -22,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Keeps columns from the models that they may not reach, and passes their rules on to copies. */
 public final class ColumnRules {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.scheduler.Submitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Lineage;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -62,7 +62,9 @@ final class Refresh implements Submitter, CarryOver {
     table = outer.transaction().table(entry);
     present = Suppliers.memoize(() -> Set.copyOf(table.files()));
     files = new ViewFiles(outer.services());
-    log = Suppliers.memoize(() -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id())));
+    log =
+        Suppliers.memoize(
+            () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.activity().id())));
     scope = new Scope(outer.services(), outer.caller(), outer.activity(), List.of(), this);
     queries = new Queries(scope);
     bound =

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.core.expr.Expr;
@@ -19,10 +16,13 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one statement works with.
@@ -30,8 +30,13 @@ import java.util.function.UnaryOperator;
  * @param refresh that of the materialized view whose query the statement is
  */
 public record Scope(
-    Services services, Caller caller, Activity activity, List<Expr.Constant> parameters, @Nullable Refresh refresh) {
-  public Scope(Services services, Caller caller, Activity activity, List<Expr.Constant> parameters) {
+    Services services,
+    Caller caller,
+    Activity activity,
+    List<Expr.Constant> parameters,
+    @Nullable Refresh refresh) {
+  public Scope(
+      Services services, Caller caller, Activity activity, List<Expr.Constant> parameters) {
     this(services, caller, activity, parameters, null);
   }
 

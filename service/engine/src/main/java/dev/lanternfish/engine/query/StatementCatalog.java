@@ -297,9 +297,7 @@ public final class StatementCatalog implements CatalogView {
    */
   private void require(Need need) {
     RelationEntry view =
-        inside == null || inside.routine().isPresent()
-            ? scope.refreshing().orElse(null)
-            : inside;
+        inside == null || inside.routine().isPresent() ? scope.refreshing().orElse(null) : inside;
     scope.require(view == null ? need : new Need.InView(view, need));
   }
 
@@ -316,7 +314,8 @@ public final class StatementCatalog implements CatalogView {
     if (model.fallback() != null) {
       effects.gateways.add(model.fallback().name());
     }
-    return scope.refreshing()
+    return scope
+        .refreshing()
         .flatMap(RelationEntry::materialized)
         .map(view -> ViewFiles.keepingAnswers(model, view.answers()))
         .orElse(model);

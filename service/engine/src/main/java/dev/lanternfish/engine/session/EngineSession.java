@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.concurrent.CompletableFuture;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -29,6 +27,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -36,6 +35,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

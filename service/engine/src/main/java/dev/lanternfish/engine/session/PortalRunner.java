@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.core.expr.Expr;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.activity.Activities;
@@ -260,8 +260,8 @@ final class PortalRunner {
 
   void requestBegun() {
     if (request == null) {
- requestNanos = System.nanoTime();
- request = new CompletableFuture<>();
+      requestNanos = System.nanoTime();
+      request = new CompletableFuture<>();
     }
   }
 

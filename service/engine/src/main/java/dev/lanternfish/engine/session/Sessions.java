@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.session;
 
-import dev.lanternfish.cluster.protocol.Timing;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.session;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -20,6 +19,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,9 +154,9 @@ final class TransactionBlock {
     if (work == null) {
       work = services.begin(host::newestCatalog);
     } else if (keepsSnapshot()) {
- newest = host.newestCatalog();
- } else {
- work.refresh(host.newestCatalog());
+      newest = host.newestCatalog();
+    } else {
+      work.refresh(host.newestCatalog());
     }
     stale = false;
     host.checkSession(new Draft(services.catalog().cached()));

@@ -2,11 +2,11 @@ package dev.lanternfish.engine.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lanternfish.engine.catalog.Bootstrap;
-import dev.lanternfish.engine.session.LocalSession;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;

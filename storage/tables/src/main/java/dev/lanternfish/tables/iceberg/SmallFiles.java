@@ -15,6 +15,7 @@ public final class SmallFiles {
 
   /** A write merges its own files if many are this small, several a partition. */
   private static final long TINY_BYTES = 2 << 20;
+
   private static final int FILES_A_PARTITION = 2;
 
   private SmallFiles() {}
@@ -30,10 +31,9 @@ public final class SmallFiles {
   /** Of the files of one write, the tiny ones that share a partition with several others. */
   public static List<DataFile> scattered(PartitionSpec spec, List<DataFile> written) {
     return byPartition(spec, written, TINY_BYTES).stream()
-            .filter(partition -> partition.size() > FILES_A_PARTITION)
-            .flatMap(List::stream)
-            .toList();
-    
+        .filter(partition -> partition.size() > FILES_A_PARTITION)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Each partition's small files, in groups that would make one file that is no longer small. */

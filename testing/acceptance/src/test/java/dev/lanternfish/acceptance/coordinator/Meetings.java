@@ -21,11 +21,12 @@ import java.util.TreeMap;
  * value and column must be there, once.
  */
 final class Meetings {
-  /** In a script, {@code #} is the meeting's key, and {@code @} a number of the transaction's own. */
+  /**
+   * In a script, {@code #} is the meeting's key, and {@code @} a number of the transaction's own.
+   */
   enum Kind {
     INSERT("INSERT INTO t (k, v) VALUES (@, 1)"),
-    INSERT_AND_UNDO(
-        "INSERT INTO t (k, v) SELECT @, 1; SAVEPOINT a; DELETE FROM t; ROLLBACK TO a"),
+    INSERT_AND_UNDO("INSERT INTO t (k, v) SELECT @, 1; SAVEPOINT a; DELETE FROM t; ROLLBACK TO a"),
     INCREMENT("UPDATE t SET v = v + 1 WHERE k = 0"),
     UPSERT(
         "MERGE INTO t USING (VALUES (#)) n (k) ON t.k = n.k WHEN MATCHED THEN UPDATE SET v = v + 1"
@@ -116,9 +117,7 @@ final class Meetings {
               || (meeting.quick == Kind.INSERT && TOLERANT.contains(meeting.slow));
       assertThat(committed || !tolerated).as("%s commits", meeting).isTrue();
       // Its files would lie in the folder of a dropped table, and be collected with that.
-      assertThat(committed && replaced)
-          .as("%s commits", meeting)
-          .isFalse();
+      assertThat(committed && replaced).as("%s commits", meeting).isFalse();
       check(meeting);
     }
   }

@@ -1,7 +1,5 @@
 package dev.lanternfish.acceptance.execution;
 
-import java.nio.file.Path;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,8 +16,10 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -257,10 +257,13 @@ class DurableJobsTest {
     sql.run("CREATE TABLE shuffled (id bigint, kind text, size float8)");
     for (int part = 0; part < 3; part++) {
       sql.run(
-          "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 919 % 1000 END FROM generate_series(" + part + ", 299999, 3) i");
+          "INSERT INTO shuffled SELECT i, nullif(i % 4, 0)::text, CASE WHEN i % 4 > 1 THEN i * 919 % 1000 END FROM generate_series("
+              + part
+              + ", 299999, 3) i");
     }
     List<Path> before = dataFiles();
- sql.run( "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
+    sql.run(
+        "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
     sql.run("WAIT FOR JOB sorted");
 
     assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM sorted"))
@@ -269,7 +272,9 @@ class DurableJobsTest {
     List<String> ranges =
         dataFiles().stream()
             .filter(file -> !before.contains(file))
-            .map(file -> "SELECT min(%1$s), max(%1$s) FROM read_parquet('%2$s')".formatted(rank, file))
+            .map(
+                file ->
+                    "SELECT min(%1$s), max(%1$s) FROM read_parquet('%2$s')".formatted(rank, file))
             .toList();
     assertThat(ranges).hasSizeGreaterThan(4);
     assertThat(sql.rows(String.join(" UNION ALL ", ranges) + " ORDER BY 1, 2"))
@@ -298,8 +303,10 @@ class DurableJobsTest {
   @Test
   void aJobMergesTheSmallFilesOfItsPieces() throws Exception {
     sql.run("CREATE TABLE weekly (id bigint, week bigint) WITH (partitioning = 'week')");
-    sql.run("SUBMIT JOB weekly AS INSERT INTO weekly SELECT i, i % 3 FROM generate_series(1, 400000) i ORDER BY i");
-    assertThat(sql.rows("WAIT FOR JOB weekly")).containsExactly(List.of("weekly", "committed", "400000"));
+    sql.run(
+        "SUBMIT JOB weekly AS INSERT INTO weekly SELECT i, i % 3 FROM generate_series(1, 400000) i ORDER BY i");
+    assertThat(sql.rows("WAIT FOR JOB weekly"))
+        .containsExactly(List.of("weekly", "committed", "400000"));
 
     assertThat(sql.number("SELECT files FROM system.relations WHERE name = 'weekly'")).isEqualTo(3);
     assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM weekly"))

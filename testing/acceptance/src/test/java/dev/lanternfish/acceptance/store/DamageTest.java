@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -135,5 +138,56 @@ class DamageTest {
       sql.run("DROP JOB stuck");
       assertThat(sql.number("SELECT n FROM sound")).isEqualTo(42);
     }
+  }
+
+  /** These are made again, so the first damage that is met is named, or costs only time. */
+  @Test
+  void whatAJobOrAProxyHasStoredIsMadeAgain() throws Exception {
+    cluster.gateway().configure(Map.of("difficulty", 0.01));
+    try (Sql sql = cluster.connect()) {
+      sql.run("ALTER GATEWAY main SET (requests_per_second = 20000)");
+      sql.run("CREATE TABLE numbers AS SELECT generate_series(1, 50) AS n");
+      for (Harm harm : Harm.values()) {
+        String rows = stopAfterStaging(sql, "rows_" + harm) + "rows-";
+        keys(rows).forEach(key -> harm(key, harm));
+        assertThatThrownBy(
+                () -> sql.run("RESUME JOB rows_%1$s; WAIT FOR JOB rows_%1$s".formatted(harm)))
+            .hasMessageContaining(rows);
+        harm(keys(stopAfterStaging(sql, "pieces_" + harm) + "pieces-").getFirst(), harm);
+
+        for (String job : List.of("rows_" + harm, "pieces_" + harm)) {
+          sql.run("RESUME JOB %1$s; WAIT FOR JOB %1$s".formatted(job));
+          assertThat(sql.rows("SELECT count(DISTINCT answer), sum(n) FROM " + job))
+              .containsExactly(List.of("50", "1275"));
+        }
+      }
+
+      var tickets =
+          new Tickets(
+              20_000, 3, Tickets.previousMonth(), 1, 0, Tickets.Placement.NATURAL, false, 150);
+      OvernightJob.load(sql, OvernightJob.writeFiles(tickets, cluster.dir().resolve("tickets")));
+      String guessed =
+          "SELECT count(*) FROM tickets WHERE ai_source(ai_classify(body, ARRAY['a', 'b', 'c'], agreement => 0.9)) = 'proxy'";
+      assertThat(sql.number(guessed)).isPositive();
+      String proxy = harm(keys("proxies/").getFirst(), Harm.CUT);
+      assertThat(sql.number(guessed)).isPositive();
+      assertThat(keys("proxies/")).isNotEmpty().doesNotContain(proxy);
+    }
+  }
+
+  /** Returns the job's folder. */
+  private String stopAfterStaging(Sql sql, String job) throws SQLException {
+    sql.run("SET max_model_calls = 0");
+    sql.run(
+        "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT n, ai_summarize('%1$s ' || count(*) || n) AS answer FROM numbers GROUP BY n"
+            .formatted(job));
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB " + job))
+        .hasMessageContaining("max_model_calls");
+    sql.run("RESET max_model_calls");
+    String id =
+        sql.rows("SELECT query_id FROM system.jobs WHERE name = lower('" + job + "')")
+            .getFirst()
+            .getFirst();
+    return "jobs/" + id + "/";
   }
 }
