@@ -393,6 +393,7 @@ public final class SiteQueue {
         if (call.askedIn == null) {
           call.askedIn = period;
           evidence.asked(period);
+          stragglers.askedFirstAt(now);
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.spending.Tally;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ final class Stragglers {
   final SequencedSet<Call> due = new LinkedHashSet<>();
   private final Set<Call> urgent = new LinkedHashSet<>();
   private final Tally tally;
+  private long lastAskedAt;
 
   Stragglers(Tally tally) {
     this.tally = tally;
@@ -32,14 +32,33 @@ final class Stragglers {
     }
   }
 
-  /** {@code sent} is empty while the statement has other things to wait for. */
+  void askedFirstAt(long now) {
+    lastAskedAt = now;
+  }
+
+  /**
+   * Where hedges lose, an old request is more likely to end soon than a young one. So none is
+   * hedged before the youngest could be, and that one first.
+   *
+   * @param sent is empty while the statement has other things to wait for
+   */
   void find(Collection<Call> sent, long now) {
     due.clear();
-    if (tally.hedgeAfterNanos() > 0) {
-      for (Call call : Iterables.concat(urgent, sent)) {
-        if (isDue(call, now)) {
-          due.add(call);
-        }
+    if (tally.hedgeAfterNanos() == 0) {
+      return;
+    }
+    addDue(urgent, now);
+    if (!tally.hedgesLose()) {
+      addDue(sent, now);
+    } else if (now - lastAskedAt > tally.hedgeAfterNanos()) {
+      addDue(List.copyOf(sent).reversed(), now);
+    }
+  }
+
+  private void addDue(Collection<Call> calls, long now) {
+    for (Call call : calls) {
+      if (isDue(call, now)) {
+        due.add(call);
       }
     }
   }

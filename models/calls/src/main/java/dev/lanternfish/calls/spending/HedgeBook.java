@@ -45,8 +45,6 @@ final class HedgeBook {
   private static final long LAST_FEW = 32;
 
   private static final long CALLS_PER_LAST_HEDGE = 20;
-  private static final long LOSSES_BEFORE_JUDGING = 16;
-  private static final long LOSSES_PER_WIN = 3;
   private static final long SAMPLES_FOR_A_MEDIAN = 5;
   private static final long SAMPLES_FOR_A_SPREAD = 30;
 
@@ -130,7 +128,7 @@ final class HedgeBook {
       lost += site.races().lost();
       due += site.races().wanted() - site.stats().hedges();
     }
-    boolean losing = lost >= LOSSES_BEFORE_JUDGING && lost > LOSSES_PER_WIN * won;
+    boolean losing = Reports.Races.areLosing(won, lost);
     long share = FREE_HEDGES + calls / CALLS_PER_HEDGE;
     long earlyCap = Math.min(limit, losing ? calls / CALLS_PER_LOSING_HEDGE : share);
     long lateCap =
@@ -145,7 +143,7 @@ final class HedgeBook {
     boolean earlyUsedUp = allowedInAll - allowedLate >= earlyCap;
     boolean allUsedUp = allowedInAll >= limit || (earlyUsedUp && allowedLate >= lateCap);
 
-    boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < earlyCap / 4;
+    boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < (losing ? earlyCap : earlyCap / 4);
     OptionalDouble after =
         stragglerMillis(sites, remembered, ample ? LARGE_SITE_DEVIATIONS : DEVIATIONS);
     if (after.isEmpty() || (allUsedUp && more == 0 && wanted > before)) {

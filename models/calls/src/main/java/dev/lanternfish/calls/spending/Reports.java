@@ -54,7 +54,14 @@ record Reports(long sequence, List<Report> reports) {
   record Times(Map<Integer, Long> counts, long usualMillis) {}
 
   /** Counts of hedges. */
-  record Races(long wanted, long won, long lost) {}
+  record Races(long wanted, long won, long lost) {
+    private static final long LOSSES_BEFORE_JUDGING = 16;
+    private static final long LOSSES_PER_WIN = 3;
+
+    static boolean areLosing(long won, long lost) {
+      return lost >= LOSSES_BEFORE_JUDGING && lost > LOSSES_PER_WIN * won;
+    }
+  }
 
   /**
    * An account's part of the budget.

@@ -89,6 +89,10 @@ public final class Tally {
     return TimeUnit.MILLISECONDS.toNanos(grant.hedges().afterMillis());
   }
 
+  public boolean hedgesLose() {
+    return Reports.Races.areLosing(hedgesWon, hedgesLost);
+  }
+
   public long hedgesLeft() {
     return grant.hedges().allowed() - hedges;
   }
