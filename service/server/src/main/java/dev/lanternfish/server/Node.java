@@ -1,6 +1,7 @@
 package dev.lanternfish.server;
 
 import com.google.common.io.Closer;
+import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.cluster.ControlPlane;
 import dev.lanternfish.cluster.Load;
@@ -99,6 +100,7 @@ public final class Node implements AutoCloseable {
     rotation.keepSecretsOf(rpc);
 
     Thread.ofPlatform().name("rehearsal").daemon().start(Rehearsal::run);
+    Thread.ofPlatform().name("call-rehearsal").daemon().start(CallRehearsal::run);
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
     S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
     ObjectStore store = own(ObjectStores.open(config.store().location(), s3));

@@ -12,13 +12,13 @@ import java.util.stream.Stream;
 /**
  * How many workers a fragment that calls models may use: as many as its quota keeps busy. It starts
  * with a few, and doubles them while no task has had to wait for the quota. More would only take
- * memory and links from other statements.
+ * memory and links from other statements, and each would have to compile the same code.
  */
 final class Breadth {
-  private static final int FIRST_TASKS = 8;
+  private static final int FIRST_TASKS = 4;
 
   /** What one task can ask about in a second, with room to spare. */
-  private static final double TASK_ROWS_PER_SECOND = 2000;
+  private static final double TASK_ROWS_PER_SECOND = 4000;
 
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -41,6 +41,13 @@ final class Breadth {
                 (long) Math.ceil(rowsPerSecond / TASK_ROWS_PER_SECOND),
                 FIRST_TASKS,
                 Short.MAX_VALUE);
+  }
+
+  /** A streamed fragment starts twice as wide, since it may be unable to grow. */
+  static Breadth ofStreamed(Fragment fragment) {
+    Breadth breadth = new Breadth(fragment);
+    breadth.tasks *= 2;
+    return breadth;
   }
 
   /** The most that the quota allows. */

@@ -49,7 +49,7 @@ final class ElasticStage {
     this.statement = statement;
     this.stage = stage;
     this.outlet = outlet;
-    breadth = new Breadth(stage.fragment);
+    breadth = Breadth.ofStreamed(stage.fragment);
     Reader reader = new Reader();
     reader.scout = stage.kind == Stage.Kind.SPARING;
     readers.put(first, reader);

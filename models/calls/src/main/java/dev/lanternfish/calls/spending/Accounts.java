@@ -10,6 +10,7 @@ import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.ArrayList;
@@ -56,6 +57,17 @@ public final class Accounts {
         (peer, statement) ->
             CompletableFuture.supplyAsync(() -> settle(peer.name(), statement), loop));
     loop.repeat(this::reportAll, REPORT_EVERY);
+  }
+
+  /** A report and its answer, for a rehearsal. */
+  public static List<Object> sampleMessages() {
+    var times = new Reports.Times(Map.of(0, 1L), 0);
+    var site = new Reports.Site(0, "", "", CallStats.ZERO, times, new Reports.Races(0, 0, 0), Health.IDLE);
+    var claim = new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, Amount.ZERO, null);
+    var grant = new Reports.Grant(null, List.of(Reports.SiteGrant.NONE), false, false, false, null);
+    return List.of(
+        new Reports(0, List.of(new Reports.Report("", 0, List.of(site), claim))),
+        new Reports.Grants(Map.of(0L, grant)));
   }
 
   /** The statement's live account, which is opened if there is none. */

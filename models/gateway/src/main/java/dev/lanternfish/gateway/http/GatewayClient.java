@@ -100,6 +100,11 @@ public final class GatewayClient implements AutoCloseable {
     sweeps = loop.scheduleWithFixedDelay(this::sweep, 0, SWEEP_INTERVAL, TimeUnit.NANOSECONDS);
   }
 
+  /** Does once what makes a JVM's first request slow. */
+  public static void rehearse() {
+    Http2Codec.rehearse();
+  }
+
   /** Whether a request can be written now. Opens connections ahead for so many that are waiting. */
   public boolean ready(int waiting) {
     connectAhead(Math.min(waiting, MAX_SPARE_SLOTS));

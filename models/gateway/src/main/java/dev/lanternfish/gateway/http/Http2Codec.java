@@ -1,6 +1,11 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -20,6 +25,19 @@ final class Http2Codec extends Http2ConnectionHandler {
 
   static Http2Codec of(Http2Connection state, Http2FrameListener listener, Http2Settings settings) {
     return new Builder().of(state, listener, settings);
+  }
+
+  /** Writes one request to nowhere, which loads the codec's classes. */
+  static void rehearse() {
+    Http2Codec codec =
+        of(new DefaultHttp2Connection(false), new Http2FrameAdapter(), Http2Settings.defaultSettings());
+    var channel = new EmbeddedChannel(codec);
+    ChannelHandlerContext context = channel.pipeline().context(codec);
+    var headers = new DefaultHttp2Headers(false).method("POST").path("/");
+    codec.encoder().writeHeaders(context, 3, headers, 0, false, context.newPromise());
+    codec.encoder().writeData(context, 3, Unpooled.EMPTY_BUFFER, 0, true, context.newPromise());
+    channel.flush();
+    channel.finishAndReleaseAll();
   }
 
   @Override

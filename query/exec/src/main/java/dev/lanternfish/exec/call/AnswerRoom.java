@@ -1,7 +1,6 @@
 package dev.lanternfish.exec.call;
 
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Floats;
 import io.airlift.slice.Slice;
 import java.util.List;
@@ -11,6 +10,7 @@ final class AnswerRoom {
   private static final int BYTES_PER_TOKEN = 4;
   private static final int OBJECT_BYTES = 48;
   private static final int GUESSED_TEXT_BYTES = 1 << 10;
+  private static final int GUESSED_LABEL_BYTES = 128;
   private static final int NUMBER_BYTES = Float.BYTES;
   private static final int BOXED_ELEMENT_BYTES = 24;
 
@@ -22,9 +22,13 @@ final class AnswerRoom {
   private long answerBytes;
 
   AnswerRoom(CallSite site) {
-    long guess =
-        site.model().kind() == Model.Kind.EMBEDDING ? 1536 * NUMBER_BYTES : GUESSED_TEXT_BYTES;
-    capBytes = Math.max(guess, (long) site.model().maxOutputTokens() * BYTES_PER_TOKEN);
+    capBytes =
+        switch (site.function()) {
+          case EMBED -> 1536 * NUMBER_BYTES;
+          case CLASSIFY, SENTIMENT, FILTER, SCORE -> GUESSED_LABEL_BYTES;
+          default ->
+              Math.max(GUESSED_TEXT_BYTES, (long) site.model().maxOutputTokens() * BYTES_PER_TOKEN);
+        };
   }
 
   long bytes() {

@@ -30,6 +30,7 @@ final class Asker {
   private final Inbox inbox;
   private final Spool spool;
   private final boolean keepOpenings;
+  private boolean keepCalls = true;
 
   Asker(
       ModelCaller caller,
@@ -52,6 +53,7 @@ final class Asker {
     List<List<@Nullable List<Object>>> arguments =
         questions.stream().map(question -> question.argumentsOf(wide)).toList();
     long fixedBytes = OVERHEAD_BYTES + route.answerBytes();
+    long[] rooms = questions.stream().mapToLong(question -> question.room().bytes()).toArray();
     long growth = 0;
     boolean[] guessed = new boolean[questions.size()];
     int[] guesses = new int[questions.size()];
@@ -64,7 +66,7 @@ final class Asker {
         row.spooled = spool.add(Slices.wrappedBuffer(row.carried));
         row.carried = WaitingRow.NO_COLUMNS;
       }
-      row.calls = new ArrayList<>(questions.size());
+      row.calls = keepCalls ? new ArrayList<>(questions.size()) : List.of();
       byte[][] openings = keepOpenings ? new byte[questions.size()][] : null;
       row.openings = openings;
       row.answers = new Answer[questions.size()];
@@ -77,6 +79,8 @@ final class Asker {
           calls += row.answers[i] == null ? 1 : 0;
           guessed[i] = row.answers[i] != null;
           guesses[i] += guessed[i] ? 1 : 0;
+        } else {
+          bytes -= rooms[i];
         }
       }
       inbox.expect(row, calls);
@@ -109,6 +113,7 @@ final class Asker {
 
   private void send(
       WaitingRow row, int index, Question question, List<Object> arguments, long textBytes) {
+    boolean kept = keepCalls;
     backlogs.add(
         new Backlog.Call(
             question.site(),
@@ -116,9 +121,16 @@ final class Asker {
             Hashing.mix(row.key) + question.site().id(),
             textBytes,
             call -> {
-              row.calls.add(call);
+              if (kept) {
+                row.calls.add(call);
+              }
               call.whenComplete((answer, error) -> inbox.deliver(row, index, answer, error));
             }));
+  }
+
+  /** No later row will be hedged, so none needs to keep its calls alive. */
+  void stopHedging() {
+    keepCalls = false;
   }
 
   void hedge(WaitingRow row) {

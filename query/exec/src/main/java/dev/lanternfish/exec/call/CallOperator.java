@@ -149,6 +149,7 @@ final class CallOperator implements Operator {
     noteWaitForQuota(backlogs.waitForQuota());
     if (wantedRows() == Limit.ALL) {
       limitWindow = null;
+      asker.stopHedging();
     } else if (limitWindow != null) {
       limitWindow.stragglers(now).forEach(asker::hedge);
       // A longer gap is the reader's doing.
