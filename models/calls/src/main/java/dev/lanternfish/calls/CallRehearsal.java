@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Encodes one call's messages, and sends none. A fresh JVM is slow to set up each codec, and a first
- * call would wait for that on its asker, its owner and its coordinator in turn.
+ * Encodes one call's messages, and sends none. A fresh JVM is slow to set up each codec, and a
+ * first call would wait for that on its asker, its owner and its coordinator in turn.
  */
 public final class CallRehearsal {
   private CallRehearsal() {}
@@ -34,12 +34,19 @@ public final class CallRehearsal {
   public static void run() {
     var gateway =
         new Gateway(
-            "", URI.create("http://rehearsal.invalid"), new Quota(0, 0, 0, 0), null, Duration.ofSeconds(1), Gateway.Http.AUTO);
+            "",
+            URI.create("http://rehearsal.invalid"),
+            new Quota(0, 0, 0, 0),
+            null,
+            Duration.ofSeconds(1),
+            Gateway.Http.AUTO);
     var model = new Model("", gateway, Model.Kind.CHAT, "", 0, 0, 0, 0, 1, Duration.ZERO, 0);
     Question question = ModelFunction.SENTIMENT.question(List.of());
 
     Set<Object> messages = new HashSet<>(Accounts.sampleMessages());
-    messages.add(new StatementContext("", "", "", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
+    messages.add(
+        new StatementContext(
+            "", "", "", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT));
     messages.add(new CallSite(0, question.function(), model));
     messages.add(question);
     for (Object message : messages) {

@@ -62,7 +62,8 @@ public final class Accounts {
   /** A report and its answer, for a rehearsal. */
   public static List<Object> sampleMessages() {
     var times = new Reports.Times(Map.of(0, 1L), 0);
-    var site = new Reports.Site(0, "", "", CallStats.ZERO, times, new Reports.Races(0, 0, 0), Health.IDLE);
+    var site =
+        new Reports.Site(0, "", "", CallStats.ZERO, times, new Reports.Races(0, 0, 0), Health.IDLE);
     var claim = new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, Amount.ZERO, null);
     var grant = new Reports.Grant(null, List.of(Reports.SiteGrant.NONE), false, false, false, null);
     return List.of(

@@ -3,16 +3,16 @@ package dev.lanternfish.gateway.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2FrameListener;
 import io.netty.handler.codec.http2.Http2Settings;
 
@@ -30,7 +30,10 @@ final class Http2Codec extends Http2ConnectionHandler {
   /** Writes one request to nowhere, which loads the codec's classes. */
   static void rehearse() {
     Http2Codec codec =
-        of(new DefaultHttp2Connection(false), new Http2FrameAdapter(), Http2Settings.defaultSettings());
+        of(
+            new DefaultHttp2Connection(false),
+            new Http2FrameAdapter(),
+            Http2Settings.defaultSettings());
     var channel = new EmbeddedChannel(codec);
     ChannelHandlerContext context = channel.pipeline().context(codec);
     var headers = new DefaultHttp2Headers(false).method("POST").path("/");

@@ -41,6 +41,12 @@ final class CallOperator implements Operator {
   /** Of the node's pool. It leaves other statements' calls room beside a job's. */
   private static final double MAX_POOL_SHARE = 0.25;
 
+  /**
+   * The last tasks of a stage must fill the quota alone. One that could not hold this many times
+   * its waiting rows wants company, whether or not it waits for the quota now.
+   */
+  private static final int HEADROOM = 3;
+
   /** Where predicates can swap, this many sub-batches show their costs before the rest start. */
   private static final int TRIAL_SUB_BATCHES = 4;
 
@@ -146,7 +152,7 @@ final class CallOperator implements Operator {
     blocked = inbox.ready();
     long now = System.nanoTime();
     backlogs.update(now);
-    noteWaitForQuota(backlogs.waitForQuota());
+    noteWaitForQuota(backlogs.waitForQuota() && waitingBytes < maxBytes / HEADROOM);
     if (wantedRows() == Limit.ALL) {
       limitWindow = null;
       asker.stopHedging();
