@@ -104,17 +104,22 @@ final class Layout {
       return new Stage(
           fragment, kind, size(fragment, 1, 0, 1, splits), self, new SplitQueue(splits, self));
     }
+    boolean plainScan =
+        kind == Stage.Kind.FIXED && !splits.isEmpty() && !fragment.has(ModelCall.class);
+    List<Peer> able = plainScan ? SplitQueue.worthwhile(splits, workers) : workers;
     int tasks =
-        fragment.placement() == Fragment.Placement.SINGLE ? 1 : tasks(fragment, splits.size());
+        fragment.placement() == Fragment.Placement.SINGLE
+            ? 1
+            : Math.min(able.size(), tasks(fragment, splits.size()));
     long rows = planSplits == 0 ? MODEST_PARALLELISM * ROWS_PER_DRIVER * tasks : planRows;
-    List<Peer> nodes = new ArrayList<>(workers);
+    List<Peer> nodes = new ArrayList<>(able);
     Collections.rotate(nodes, fragment.id());
     return new Stage(
         fragment,
         kind,
         size(fragment, tasks, rows, splits.size(), splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
-        new SplitQueue(splits, kind == Stage.Kind.SPARING ? nodes.subList(0, 1) : workers));
+        new SplitQueue(splits, kind == Stage.Kind.SPARING ? nodes.subList(0, 1) : able));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.Split;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * takes from the worker with most left.
  */
 final class SplitQueue {
+  private static final int ALWAYS_WORTHWHILE = 64;
+  private static final long ROWS_PER_WORKER = 500_000;
+  private static final long BYTES_PER_WORKER = 64 << 20;
+
   private final Map<String, ArrayDeque<Split>> byHome = new HashMap<>();
   private int size;
 
@@ -38,6 +43,25 @@ final class SplitQueue {
       byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
     }
     size = splits.size();
+  }
+
+  /**
+   * The workers that a scan is worth, in the order given. Each is one more link for every reader of
+   * its rows, which costs more than a small part of the scan. The same files get the same workers.
+   */
+  static List<Peer> worthwhile(List<Split> splits, List<Peer> workers) {
+    long rows = splits.stream().mapToLong(Split::rows).sum();
+    long bytes = splits.stream().flatMap(SplitQueue::parts).mapToLong(Split::length).sum();
+    long count = Longs.max(ALWAYS_WORTHWHILE, rows / ROWS_PER_WORKER, bytes / BYTES_PER_WORKER);
+    long first =
+        splits.stream().flatMap(SplitQueue::files).mapToLong(SplitQueue::hash).min().orElse(0);
+    Set<Peer> chosen =
+        workers.stream()
+            .sorted(
+                Comparator.comparingLong(each -> HashCommon.murmurHash3(hash(each.name()) ^ first)))
+            .limit(count)
+            .collect(Collectors.toSet());
+    return workers.stream().filter(chosen::contains).toList();
   }
 
   private static long hash(String text) {
@@ -77,8 +101,11 @@ final class SplitQueue {
   }
 
   private static Stream<String> files(Split split) {
-    return Stream.concat(Stream.of(split), split.following().stream())
-        .map(each -> each.file().uri());
+    return parts(split).map(each -> each.file().uri());
+  }
+
+  private static Stream<Split> parts(Split split) {
+    return Stream.concat(Stream.of(split), split.following().stream());
   }
 
   int size() {

@@ -55,6 +55,24 @@ class SplitQueueTest {
   }
 
   @Test
+  void aSmallScanTakesTheSameFewWorkersOfALargeCluster() {
+    List<Peer> chosen = SplitQueue.worthwhile(splits, workers(400));
+
+    assertThat(chosen).hasSize(64);
+    assertThat(SplitQueue.worthwhile(splits.reversed(), workers(400).reversed()))
+        .isEqualTo(chosen.reversed());
+  }
+
+  @Test
+  void manyRowsOrBytesAreWorthMoreWorkers() {
+    Split narrow = Split.whole(new ScanSource.File("s3://lake/narrow", 1, 0), 100_000_000);
+    Split wide = Split.whole(new ScanSource.File("s3://lake/wide", 100L << 30, 0), 1);
+
+    assertThat(SplitQueue.worthwhile(List.of(narrow), workers(400))).hasSize(200);
+    assertThat(SplitQueue.worthwhile(List.of(wide), workers(400))).hasSize(400);
+  }
+
+  @Test
   void oneWorkerGetsEverySplitIfNoOtherAsks() {
     assertThat(all(new SplitQueue(splits, workers(8)), workers(1).getFirst()))
         .containsExactlyInAnyOrderElementsOf(splits);
