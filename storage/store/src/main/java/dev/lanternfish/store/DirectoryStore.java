@@ -310,7 +310,7 @@ public final class DirectoryStore implements ObjectStore {
         file.seek(position);
         file.readFully(buffer, offset, length);
       } catch (EOFException e) {
-        throw failure("read", path, new IOException("the file is shorter than expected", e));
+        throw StoreException.damaged(path.toString(), e);
       } catch (IOException e) {
         throw failure("read", path, e);
       }

@@ -96,6 +96,9 @@ public class InMemoryStore implements ObjectStore {
     return new Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
+        if (position + length > stored.content().length) {
+          throw StoreException.damaged(uri(key), null);
+        }
         System.arraycopy(stored.content(), Math.toIntExact(position), buffer, offset, length);
       }
 

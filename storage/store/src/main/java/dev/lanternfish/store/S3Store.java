@@ -52,6 +52,7 @@ public final class S3Store implements ObjectStore {
   private static final int ATTEMPTS = 6;
   private static final int CONNECTIONS = 128;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int INSUFFICIENT_STORAGE = 507;
 
   private final S3Client client;
@@ -246,8 +247,9 @@ public final class S3Store implements ObjectStore {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
         if (length > 0
-            && ifPresent(key, () -> readRange(key, position, buffer, offset, length)).isEmpty()) {
-          throw StoreException.missing(uri(key));
+            && !ifPresent(key, () -> readRange(key, position, buffer, offset, length))
+                .orElseThrow(() -> StoreException.missing(uri(key)))) {
+          throw StoreException.damaged(uri(key), null);
         }
       }
 
@@ -256,14 +258,18 @@ public final class S3Store implements ObjectStore {
     };
   }
 
-  private int readRange(String key, long position, byte[] buffer, int offset, int length) {
+  /** False if the object ends within the range. */
+  private boolean readRange(String key, long position, byte[] buffer, int offset, int length) {
     String range = "bytes=" + position + "-" + (position + length - 1);
     return client.getObject(
         get -> get.bucket(bucket).key(prefix + key).range(range),
-        (_, body) -> {
+        (reply, body) -> {
+          if (reply.contentLength() instanceof Long sent && sent < length) {
+            return false;
+          }
           try {
             ByteStreams.readFully(body, buffer, offset, length);
-            return length;
+            return true;
           } catch (IOException e) {
             throw RetryableException.create("the reply was cut short", e);
           }
@@ -332,6 +338,9 @@ public final class S3Store implements ObjectStore {
     }
     int status = reply.statusCode();
     String message = action + "S3 answered " + status + " " + reply.awsErrorDetails().errorCode();
+    if (status == RANGE_NOT_SATISFIABLE) {
+      return StoreException.damaged(uri, cause);
+    }
     // A refusal speaks for its own attempt only: an earlier one may have landed.
     boolean onlyAttempt = reply.numAttempts() == null || reply.numAttempts() <= 1;
     if (status == INSUFFICIENT_STORAGE && onlyAttempt) {

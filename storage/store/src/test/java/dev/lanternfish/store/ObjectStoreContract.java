@@ -115,6 +115,15 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void anObjectThatEndsTooSoonIsDamaged() {
+    store.put("short", new byte[10]);
+    for (long position : List.of(5L, 20L)) {
+      assertThatThrownBy(() -> store.open("short").readFully(position, new byte[8], 0, 8))
+          .hasMessageContaining("short\" is damaged");
+    }
+  }
+
+  @Test
   void readingAMissingObjectNamesIt() {
     assertThatThrownBy(() -> store.open("absent").readFully(0, new byte[1], 0, 1))
         .isInstanceOf(StoreException.class)
