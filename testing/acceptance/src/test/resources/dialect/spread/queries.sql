@@ -101,6 +101,10 @@ SELECT count(*), count(id), sum(id) FROM (SELECT src, array_agg(dst / 2) FILTER 
 SELECT src, EXISTS (SELECT FROM sales WHERE id = ANY (ids) AND shop = 1), true IN (SELECT id = ANY (ids) FROM sales WHERE id < 30) FROM (SELECT src, array_agg(nullif(dst, 90)) AS ids FROM edges GROUP BY src) e
 SELECT id FROM sales WHERE id < 400 AND NOT EXISTS (SELECT FROM (SELECT src, array_agg(dst * 2) AS ids FROM edges GROUP BY src) e WHERE id = ANY (ids) OR id = src)
 SELECT id, nullif(id, 45) NOT IN (SELECT nullif(b.id, 44) FROM sales b WHERE b.shop = nullif(a.shop, 7) AND b.id % 3 > 0 AND b.id < 900) FROM sales a WHERE id < 200
+SELECT count(*), sum(a.id) FROM sales a JOIN sales b ON a.shop % 2 = b.shop % 2 AND (a.id = substr(b.note, 6)::int + 2 OR a.amount = b.amount) WHERE a.id < 1500 AND b.id < 1500
+SELECT count(*), count(b.id) FROM edges a LEFT JOIN sales b ON b.shop = a.src % 20 AND (b.id = a.dst OR b.id = ANY (ARRAY[a.src, a.src + 20]))
+SELECT count(*), sum(id) FROM sales JOIN (SELECT array_agg(nullif(dst / 2, 9)) AS ids FROM edges GROUP BY src) e ON ids @> ARRAY[nullif(id, 4)] WHERE id < 500
+SELECT count(*) FROM sales WHERE id = ANY ((SELECT array_agg(dst * 2) FROM edges)::int[])
 -- Parts that need to run only once, or not at all.
 SELECT id, CASE WHEN shop > 1 THEN 'note 7' NOT IN (SELECT nullif(note, 'note 9') FROM sales) END, 'x' IN (SELECT nullif(note, 'note 9') FROM sales) FROM sales WHERE id < 9
 SELECT id, (SELECT DISTINCT id * 2 FROM edges WHERE src > shop * 60), ARRAY(SELECT shop FROM edges ORDER BY 1 LIMIT 2 OFFSET 1) FROM sales WHERE id < 9
@@ -115,3 +119,4 @@ SELECT percentile_disc(ARRAY[0, 0.25, 0.5, 0.75, 1]) WITHIN GROUP (ORDER BY x) F
 -- Frames that rows leave.
 SELECT sum(a), sum(b), sum(c), sum(length(d::text)), sum(e), count(f), sum(g) FROM (SELECT sum(nullif(shop, 2)) OVER w AS a, max(id * 37 % 1009) OVER w AS b, min(id) OVER w AS c, sum(CASE WHEN id % 900 = 0 THEN 0.125 ELSE 0.5 END) OVER w AS d, count(*) FILTER (WHERE shop > 9) OVER w AS e, nullif(sum(CASE WHEN id % 700 = 0 THEN 'NaN' ELSE id::float8 END) OVER w, 'NaN') AS f, sum(CASE WHEN id / 400 % 2 = 0 THEN 1.25 END) OVER w AS g FROM sales WINDOW w AS (PARTITION BY id % 2 ORDER BY id / 3 RANGE BETWEEN 100 PRECEDING AND 20 FOLLOWING)) s
 SELECT md5(string_agg(id::text, ',' ORDER BY nullif(note, 'note 5') < 'note 3', nullif(shop, 4)::text DESC, nullif(amount - 50, 0) NULLS FIRST, id * -922337203685477)) FROM sales WHERE id < 10000
+SELECT count(a), round(sum(nullif(a, 'NaN'))::numeric, 4), round(sum(b)::numeric, 4) FROM (SELECT stddev(CASE WHEN id = 900 THEN 'Infinity' ELSE nullif(amount, 3) END) OVER w AS a, covar_pop(amount, nullif(shop, 2)) OVER w AS b FROM sales WHERE id < 2000 WINDOW w AS (ORDER BY id ROWS 66 PRECEDING)) s

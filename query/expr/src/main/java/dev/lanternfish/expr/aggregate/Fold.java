@@ -11,6 +11,11 @@ interface Fold {
   /** Adds a row, and returns about how many bytes the state grew by. */
   long add(List<Vector> arguments, int row);
 
+  /** As {@link Accumulator#remove}. */
+  default boolean remove(List<Vector> arguments, int row) {
+    return false;
+  }
+
   @Nullable Object result();
 
   /** A fold that can be computed in parts. */

@@ -36,6 +36,11 @@ final class Folds implements Accumulator {
   }
 
   @Override
+  public boolean remove(List<Vector> arguments, int row) {
+    return folds.getFirst().remove(arguments, row);
+  }
+
+  @Override
   public @Nullable Object result(int group) {
     return folds.get(group).result();
   }

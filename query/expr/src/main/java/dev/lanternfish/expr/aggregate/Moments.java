@@ -34,23 +34,34 @@ final class Moments implements Fold.Mergeable {
 
   @Override
   public long add(List<Vector> arguments, int row) {
+    // The sums soon stop growing.
+    return count(arguments, row, 1) && Long.bitCount(n) == 1 ? grownBytes() : 0;
+  }
+
+  @Override
+  public boolean remove(List<Vector> arguments, int row) {
+    count(arguments, row, -1);
+    return sums[0].isFinite() && sums[sums.length - 1].isFinite();
+  }
+
+  /** Adds a row once or minus once, and says whether it had values. */
+  private boolean count(List<Vector> arguments, int row, int times) {
     Vector ys = arguments.getFirst();
     Vector xs = arguments.getLast();
     if (isNull(ys, row) || isNull(xs, row)) {
-      return 0;
+      return false;
     }
     double x = Double.longBitsToDouble(xs.longs()[row]);
-    n++;
-    sums[0].add(x);
-    sums[1].addProduct(x, x);
+    n += times;
+    sums[0].add(times * x);
+    sums[1].addProduct(times * x, x);
     if (sums.length > 2) {
       double y = Double.longBitsToDouble(ys.longs()[row]);
-      sums[2].add(y);
-      sums[3].addProduct(y, y);
-      sums[4].addProduct(x, y);
+      sums[2].add(times * y);
+      sums[3].addProduct(times * y, y);
+      sums[4].addProduct(times * x, y);
     }
-    // The sums soon stop growing.
-    return Long.bitCount(n) == 1 ? grownBytes() : 0;
+    return true;
   }
 
   private static boolean isNull(Vector column, int row) {

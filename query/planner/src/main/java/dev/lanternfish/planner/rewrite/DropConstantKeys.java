@@ -8,8 +8,9 @@ import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 
 /**
- * Drops a subquery's sort or DISTINCT on values that only the outer row gives. They are the same in
- * all its rows, so its first rows settle it, where each outer row would read them all.
+ * Drops a subquery's sort or DISTINCT on constants, and on values that only the outer row gives.
+ * They are the same in all its rows, so its first rows settle it, where each outer row would read
+ * them all.
  *
  * <pre>
  * Aggregate by outer.x     Compute outer.x
@@ -48,7 +49,7 @@ public final class DropConstantKeys {
           isConstant(
               Terms.substitute(term, Terms.definitions(compute.assignments())), compute.input());
       case Rel.Limit _, Rel.Filter _ -> isConstant(term, ((Rel.Unary) rows).input());
-      default -> !Terms.variables(term).isEmpty() && !Terms.uses(term, Rels.variables(rows));
+      default -> !Terms.uses(term, Rels.variables(rows));
     };
   }
 }

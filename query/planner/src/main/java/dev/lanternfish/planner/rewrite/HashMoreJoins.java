@@ -15,7 +15,9 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.cost.Selectivity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a key to a join that has none, but has several alternatives that each do: the arms of an
@@ -44,6 +47,8 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
   /** Each arm reads both sides. */
   private static final int MAX_ARMS = 16;
 
+  private static final double FEW_PARTNERS = 30;
+
   public Rel apply(Rel rel) {
     return Rels.rewrite(
         rel,
@@ -60,12 +65,26 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
   private boolean triesManyPairs(Rel.Join join) {
     return join.kind() != JoinKind.FULL
         && join.kind() != JoinKind.RIGHT
-        && !hasKey(join, join.condition())
         && !Terms.isAnchored(join.condition())
         && !Terms.hasCalls(join.condition())
         && !Terms.uses(join.condition(), Rels.answers(join))
         && (join.kind() == JoinKind.INNER || !Rels.hasCalls(join.right()))
-        && estimator.of(join.left()).rows() * estimator.of(join.right()).rows() > fewPairs;
+        && hasManyPairs(join);
+  }
+
+  /** A key with few values, such as a tenant's, leaves nearly as many as none does. */
+  private boolean hasManyPairs(Rel.Join join) {
+    Estimate left = estimator.of(join.left());
+    Estimate right = estimator.of(join.right());
+    List<Term> keys =
+        Logic.conjuncts(join.condition()).stream()
+            .filter(conjunct -> isKey(join, conjunct))
+            .toList();
+    double pairs = left.rows() * right.rows();
+    return keys.isEmpty()
+        ? pairs > fewPairs
+        : pairs * Selectivity.ofJoin(keys, left, right)
+            > Math.max(fewPairs, FEW_PARTNERS * (left.rows() + right.rows()));
   }
 
   private static boolean hasKey(Rel.Join join, Term condition) {
@@ -99,15 +118,30 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
             List.of(new Assignment(mark, Logic.and(ofLeft)))));
   }
 
-  /** The conjunct {@code value = ANY (array)}, where the two belong to different sides. */
+  /**
+   * The conjunct {@code value = ANY (array)} or {@code array @> ARRAY[value]}, where the two belong
+   * to different sides.
+   */
   private record Search(Term conjunct, Term value, Term array) {
+    static @Nullable Search of(Term conjunct) {
+      if (!(Logic.withoutIsTrue(conjunct)
+          instanceof Term.Call(String function, List<Term> operands, _))) {
+        return null;
+      }
+      if (function.equals("= any")) {
+        return new Search(conjunct, operands.getFirst(), operands.getLast());
+      }
+      return function.equals("@>")
+              && Logic.is(operands.getLast(), Expr.Form.ARRAY)
+              && operands.getLast().arguments().size() == 1
+          ? new Search(conjunct, operands.getLast().arguments().getFirst(), operands.getFirst())
+          : null;
+    }
+
     static Optional<Search> in(Rel.Join join, Term condition) {
       for (Term conjunct : Logic.conjuncts(condition)) {
-        if (Logic.withoutIsTrue(conjunct) instanceof Term.Call call
-            && call.function().equals("= any")
+        if (of(conjunct) instanceof Search search
             && (join.kind() != JoinKind.MARK || Logic.isTwoValued(join.condition()))) {
-          Search search =
-              new Search(conjunct, call.arguments().getFirst(), call.arguments().getLast());
           Term element =
               new Term.Special(
                   Expr.Form.CAST, List.of(search.array), search.array.type().elementType());
@@ -149,7 +183,7 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
       if (arms.size() > 1
           && arms.size() <= MAX_ARMS
           // A key is computed for all rows, whatever stands before it in its arm.
-          && !Terms.needsItsGuard(conjunct)
+          && arms.stream().noneMatch(arm -> Terms.needsItsGuard(arm) && !isKey(join, arm))
           && arms.stream().anyMatch(arm -> isHashed(join, arm))
           && arms.stream().allMatch(arm -> isHashed(join, arm) || picksRows(join, arm))) {
         return Optional.of(
@@ -209,7 +243,7 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
   }
 
   private static Rel withElements(Rel.Join join) {
-    return hasKey(join, join.condition()) ? join : byElement(join).orElse(join);
+    return byElement(join).orElse(join);
   }
 
   /** Whether some partner exists is asked for each arm, and no pairs are made. */

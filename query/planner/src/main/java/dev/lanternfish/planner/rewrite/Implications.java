@@ -100,6 +100,8 @@ final class Implications {
   private static boolean isNull(Term term, Set<Variable> nulls) {
     return switch (term) {
       case Variable variable -> nulls.contains(variable);
+      case Term.Call call when call.function().equals("= any") ->
+          isNull(call.arguments().getLast(), nulls);
       case Term.Call call ->
           NULL_ON_NULL.contains(call.function())
               && call.arguments().stream().anyMatch(argument -> isNull(argument, nulls));
