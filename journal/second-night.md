@@ -47,3 +47,17 @@ run one group, which any update invalidates. A piece with a failed row is done a
 | 40 million rows of 20,000 distinct texts | 45.5 s | 0.28 s |
 
 One run each: 4 workers of 1 GB on one busy machine, and the fake model at 6,000 requests a second with no slow tail.
+
+Later, on an idle machine, the first run of the second case fell to 22.3 s and the refresh took 0.37 s: 1.7%, against a target
+of 1%. The floor is a commit and two small plans, and in that table the added 0.1% of the rows holds every one of the 20,000 texts. With 3 million
+texts, so that calls bound the first run as they do in practice, it was 0.7% with 3,000 new texts. We give both.
+
+## What made a table
+
+| Where to record models and prompts | Verdict |
+|---|---|
+| Iceberg's snapshot summary | Our metadata keeps only the current snapshot, so the next write or `VACUUM` would lose it |
+| The audit | Written up to 10 s later, lost with its coordinator, and does not know whether the transaction committed |
+| **A catalog entry for each table and set of prompts, in the commit itself** | Built. A night adds about 150 bytes to one entry. It is bounded, at 20 sets of 100 commits |
+
+The statement's text would not do as the prompt: `REFRESH MATERIALIZED VIEW digest` reads the same after its function is replaced.

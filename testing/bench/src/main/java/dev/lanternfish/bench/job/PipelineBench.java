@@ -18,15 +18,20 @@ import picocli.CommandLine.Option;
 /** The statements around a nightly job, each timed through JDBC and then checked. */
 @Command(name = "pipeline", description = "Time a view's refresh, and the statements around it.")
 public final class PipelineBench implements Callable<Integer> {
-  private static final int TEXTS = 20_000;
-  private static final int NEW_TEXTS = TEXTS / 1000;
+  
   private static final String TICKETS =
       "SELECT id, id %% 1000 AS account, 'ticket ' || %s AS body FROM generate_series(%d::bigint, %d) AS id";
 
-  @Option(names = "--rows", description = "Tickets in the table, with 20,000 distinct texts.")
+  @Option(names = "--rows", description = "Tickets in the table.")
   long rows = 40_000_000;
 
-  @Option(names = "--workers")
+  @Option(names = "--texts", description = "How many of their texts are distinct.")
+int texts = 20_000;
+
+@Option(names = "--only-refresh")
+boolean onlyRefresh;
+
+@Option(names = "--workers")
   int workers = 4;
 
   @Override
@@ -38,31 +43,34 @@ public final class PipelineBench implements Callable<Integer> {
           sql, gateway.client().url(), "requests_per_second = 15000, http = '2'", 1);
       sql.run(
           "CREATE TABLE accounts AS SELECT id, 'plan ' || id % 3 AS plan FROM generate_series(0, 999) AS id");
-      sql.run("CREATE TABLE tickets AS " + TICKETS.formatted("id % " + TEXTS, 1, rows));
+      sql.run("CREATE TABLE tickets AS " + TICKETS.formatted("id % " + texts, 1, rows));
       sql.run("SET model_hedging = 'off'");
       var steps = new Steps(sql, gateway.client());
       refresh(steps);
-      prompts(steps);
+      if (!onlyRefresh) {
+prompts(steps);
       changes(steps);
       files(steps, scratch.dir());
+}
     }
     return 0;
   }
 
   private void refresh(Steps steps) throws SQLException {
     long added = rows / 1000;
+int newTexts = texts / 1000;
 
     steps.sql.run("CREATE FUNCTION gist(t text) RETURNS text RETURN ai_summarize(t)");
     double first =
         steps.time(
             "create view",
             "CREATE MATERIALIZED VIEW digest AS SELECT t.id, a.plan, gist(body) FROM tickets t JOIN accounts a ON a.id = t.account");
-    add(steps, added, "id % " + TEXTS);
+    add(steps, added, "id % " + texts);
     double second = steps.time("refresh, 0.1% more", "REFRESH MATERIALIZED VIEW digest");
     checkState(steps.gateway.stats().arrivals == 0, "the refresh paid for old texts");
-    add(steps, added, "'new ' || id % " + NEW_TEXTS);
+    add(steps, added, "'new ' || id % " + newTexts);
     steps.time("refresh, with new texts", "REFRESH MATERIALIZED VIEW digest");
-    checkState(steps.gateway.stats().arrivals == NEW_TEXTS, "the refresh paid for old texts");
+    checkState(steps.gateway.stats().arrivals == newTexts, "the refresh paid for old texts");
     steps.check("SELECT count(gist) FROM digest", rows);
     steps.check(
         "SELECT count(*) FROM digest WHERE id = 7 AND gist = '%s'"
