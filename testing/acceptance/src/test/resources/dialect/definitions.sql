@@ -18,6 +18,8 @@ CREATE TABLE alike (first int, LIKE items, last text)
 CREATE TABLE same (LIKE items INCLUDING ALL)
 CREATE TABLE nearly (LIKE items INCLUDING ALL EXCLUDING DEFAULTS)
 CREATE TABLE twice (id int, LIKE items)
+CREATE TABLE schemas (LIKE pg_namespace)
+SELECT oid, nspname FROM schemas
 CREATE TABLE lost (LIKE missing)
 INSERT INTO alike DEFAULT VALUES
 INSERT INTO alike (id, name) VALUES (1, 'n') RETURNING *
@@ -65,6 +67,10 @@ SELECT *, thrice('a'), shadowed(2) FROM doubled
 CREATE TABLE "twice" (LIKE doubled)
 SELECT proname, pg_get_function_arguments(oid), pg_get_function_result(oid), proisstrict FROM pg_proc WHERE pronamespace = 'definitions'::regnamespace AND proname <> 'label'
 SELECT relname FROM pg_class WHERE relnamespace = 'definitions'::regnamespace
+DROP TABLE "Sales (2026)"
+CREATE TABLE "odd(...)" (id int)
+INSERT INTO "odd(...)" VALUES (1) RETURNING id
+DROP FUNCTION twice(integer[], timestamptz)
 DROP FUNCTION twice
 DROP FUNCTION twice(boolean)
 DROP FUNCTION IF EXISTS twice(boolean), missing

@@ -23,6 +23,8 @@ public final class TypeNames {
           "timetz",
           "anyelement",
           "anyarray",
+          "anycompatible",
+          "anycompatiblearray",
           "time with time zone",
           "money",
           "inet",

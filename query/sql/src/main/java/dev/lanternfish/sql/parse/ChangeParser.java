@@ -97,6 +97,7 @@ final class ChangeParser {
       return new Change.InsertRow(List.of(), List.of());
     }
     List<String> columns = tokens.optionalNames();
+    tokens.refuse("overriding");
     tokens.expect("values");
     return new Change.InsertRow(columns, tokens.parenthesized(expressions::expressions));
   }

@@ -71,6 +71,7 @@ final class ColumnParser {
       return new Alteration.Rename(tokens.name());
     }
     if (tokens.accept("owner", "to")) {
+      tokens.refuseAny(Set.of("current_user", "current_role", "session_user"), "the owner");
       return new Alteration.SetOwner(tokens.name());
     }
     if (tokens.at("set", "(") && tokens.accept("set")) {
@@ -96,7 +97,7 @@ final class ColumnParser {
     }
     tokens.refuseAny(
         Keywords.words(
-            "set reset enable disable attach detach cluster inherit replica validate immutable stable volatile strict security cost parallel"),
+            "set reset enable disable attach detach cluster inherit replica validate immutable stable volatile strict security cost parallel called returns leakproof"),
         "ALTER ...");
     throw tokens.syntaxError();
   }

@@ -62,6 +62,7 @@ final class FunctionParser {
     boolean strict = false;
     String quoted = null;
     while (!tokens.atStatementEnd()) {
+      tokens.accept("external");
       tokens.refuse("security", "definer");
       tokens.refuseAny(Set.of("set", "window", "transform", "support"), "a function with");
       if (tokens.accept("return")) {
@@ -70,6 +71,9 @@ final class FunctionParser {
         return new FunctionDefinition(parameters, result, strict, atomicBody());
       } else if (quoted == null && tokens.accept("as")) {
         quoted = tokens.string();
+        if (tokens.at(",")) {
+          throw SqlException.unsupported("a function in a library");
+        }
       } else if (tokens.accept("language")) {
         String language = tokens.next().text();
         if (!language.equalsIgnoreCase("sql")) {
@@ -135,10 +139,18 @@ final class FunctionParser {
   }
 
   private static Column parameter(Tokens tokens) {
+    mode(tokens);
+    String name = isNamed(tokens) ? tokens.name() : "";
+    mode(tokens);
+    if (tokens.peek(1).is(".") && tokens.peek(3).is("%")) {
+      throw SqlException.unsupported("%TYPE");
+    }
+    return new Column(name, TypeParser.type(tokens).resolve().unbounded());
+  }
+
+  private static void mode(Tokens tokens) {
     tokens.refuseAny(Set.of("out", "inout", "variadic"), "the parameter mode");
     tokens.accept("in");
-    String name = isNamed(tokens) ? tokens.name() : "";
-    return new Column(name, TypeParser.type(tokens).resolve().unbounded());
   }
 
   /** A name is followed by a type, and some types have several words. */

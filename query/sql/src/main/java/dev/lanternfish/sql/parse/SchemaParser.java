@@ -92,6 +92,7 @@ final class SchemaParser {
   private Statement createTable(Token first, boolean temporary) {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.qualifiedName();
+    tokens.refuseAny(Set.of("of"), "CREATE TABLE ...");
     if (tokens.at("(") && !tokens.peek(2).is(",") && !tokens.peek(2).is(")")) {
       List<TableElement> definitions =
           tokens.accept("(", ")") ? List.of() : tokens.parenthesizedList(columns::element);

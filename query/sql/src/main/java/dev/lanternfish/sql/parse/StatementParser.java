@@ -33,7 +33,7 @@ public final class StatementParser {
       Keywords.words(
           """
           aggregate cast collation database default domain extension foreign index
-          operator owned policy procedure publication recursive rule sequence server
+          operator owned policy procedure publication recursive routine rule sequence server
           statistics subscription system tablespace trigger type unique
           """);
 

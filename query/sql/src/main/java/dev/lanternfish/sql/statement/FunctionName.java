@@ -1,7 +1,10 @@
 package dev.lanternfish.sql.statement;
 
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -10,6 +13,14 @@ import java.util.stream.Collectors;
  */
 public final class FunctionName {
   private static final String ANY_PARAMETERS = "(...)";
+
+  private static final String TYPE =
+      Arrays.stream(Kind.values())
+          .filter(kind -> kind != Kind.ARRAY)
+          .map(kind -> Pattern.quote(SqlType.of(kind).unbounded().toString()))
+          .collect(Collectors.joining("|", "(", ")(\\[])?"));
+  private static final Pattern SIGNATURE =
+      Pattern.compile("(?s).+\\((\\.{3}|(" + TYPE + "(, )?)*)\\)");
 
   private FunctionName() {}
 
@@ -31,8 +42,9 @@ public final class FunctionName {
     return signature.name().endsWith(ANY_PARAMETERS);
   }
 
+  /** A table may be named {@code Sales (2026)}, but hardly with types there. */
   public static boolean isSignature(String name) {
-    return name.endsWith(")") && name.contains("(");
+    return SIGNATURE.matcher(name).matches();
   }
 
   /** The name by which it is called. */

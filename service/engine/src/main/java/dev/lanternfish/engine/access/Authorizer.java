@@ -65,12 +65,15 @@ public final class Authorizer {
               .flatMap(
                   element ->
                       element instanceof TableElement.Like like
+                              && scope.names().builtInTable(like.source()).isEmpty()
                           ? on(like.source(), Privilege.SELECT)
                           : Stream.of());
       case SchemaStatement.CreateView create ->
           create.orReplace() ? replaced(create.name(), create.temporary()) : Stream.of();
       case SchemaStatement.CreateFunction create ->
-          create.orReplace() ? replaced(create.signature(), false) : Stream.of();
+          Stream.concat(
+              overloaded(create),
+              create.orReplace() ? replaced(create.signature(), false) : Stream.of());
       case SchemaStatement.DropRelations drop -> drop.names().stream().flatMap(this::ownerOf);
       case SchemaStatement.AlterRelation alter ->
           Stream.concat(
@@ -91,6 +94,15 @@ public final class Authorizer {
 
   private boolean skipsCreating(SchemaStatement.CreateSchema create) {
     return create.ifNotExists() && scope.catalog().contains(Keyspace.SCHEMAS, create.name());
+  }
+
+  /**
+   * An overload that fits better would take over calls of another's function, with their callers'
+   * privileges.
+   */
+  private Stream<Need> overloaded(SchemaStatement.CreateFunction create) {
+    return scope.catalog().overloads(scope.names().forCreation(create.name(), false)).stream()
+        .map(other -> new Need.OnRelation(other, null));
   }
 
   /** Another's view or function of that name is at stake only if it lies where the new one goes. */

@@ -89,6 +89,10 @@ public final class RelationCommands {
   private Stream<ColumnDefinition> columnsOf(TableElement element, Map<String, String> comments) {
     return switch (element) {
       case ColumnDefinition column -> Stream.of(new Queries(scope).binder().settleDefault(column));
+      case TableElement.Like like
+          when scope.names().builtInTable(like.source()).orElse(null)
+              instanceof ScanSource builtIn ->
+          builtIn.columns().stream().map(ColumnDefinition::of);
       case TableElement.Like like -> {
         RelationEntry source = scope.names().require(like.source());
         if (like.withComments()) {

@@ -10,7 +10,9 @@ import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.statement.QualifiedName;
@@ -56,9 +58,7 @@ public final class Names {
 
   /** The full name of the table, view or built-in table that a name stands for. */
   public Optional<QualifiedName> resolve(QualifiedName name) {
-    if (FunctionName.isUnique(name)) {
-      return onlyFunction(FunctionName.plain(name));
-    }
+
     Draft catalog = scope.catalog();
     return schemasOf(name).stream()
         .map(schema -> new QualifiedName(schema, name.name()))
@@ -67,7 +67,12 @@ public final class Names {
                 BuiltInTables.find(full).isPresent()
                     || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
         .findFirst()
-        .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()));
+        .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()))
+        .or(
+            () ->
+                FunctionName.isUnique(name)
+                    ? onlyFunction(FunctionName.plain(name))
+                    : Optional.empty());
   }
 
   private List<String> schemasOf(QualifiedName name) {
@@ -101,6 +106,10 @@ public final class Names {
                     .catalog()
                     .get(Keyspace.RELATIONS, RelationEntry.key(full))
                     .orElseThrow(() -> builtIn(full.toString())));
+  }
+
+  public Optional<ScanSource> builtInTable(QualifiedName name) {
+    return resolve(name).flatMap(BuiltInTables::find).map(BuiltInTable::source);
   }
 
   public RelationEntry require(QualifiedName name) {

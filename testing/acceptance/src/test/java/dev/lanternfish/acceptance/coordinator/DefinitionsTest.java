@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -141,6 +142,55 @@ class DefinitionsTest {
       sql.run("GRANT SELECT ON answered TO reader");
       assertThat(reader.rows(query)).isEmpty();
     }
+  }
+
+  @Test
+  void aJobKeepsTheBodyThatItWasSubmittedWithButNotARevokedGrant() throws Exception {
+    try (Sql bob = newUser("bob")) {
+      sql.run("CREATE FUNCTION tag(n int) RETURNS text RETURN 'old ' || ai_complete('kept ' || n)");
+      bob.run(
+          "SET max_model_calls = 1; SUBMIT JOB tagging AS CREATE TABLE tagged AS SELECT tag(n) FROM generate_series(1, 9) n");
+      assertFails(bob, "WAIT FOR JOB tagging", "53400");
+      bob.run("RESET ALL");
+      sql.run(
+          "CREATE OR REPLACE FUNCTION tag(n int) RETURNS text RETURN 'new'; REVOKE EXECUTE ON FUNCTION tag FROM PUBLIC");
+      assertFails(bob, "RESUME JOB tagging", "42501");
+      sql.run("GRANT EXECUTE ON FUNCTION tag TO bob; DROP FUNCTION tag");
+      bob.run("RESUME JOB tagging");
+      bob.run("WAIT FOR JOB tagging");
+
+      assertThat(bob.number("SELECT count(*) FROM tagged WHERE tag LIKE 'old %'")).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void aJobThatMergesBySourceAlsoDecidesTheRowsAddedWhileItRan() throws Exception {
+    sql.run("CREATE TABLE synced AS SELECT 1 AS id, '' AS note");
+    cluster.gateway().configure(Map.of("stalled", true));
+    try {
+      sql.run(
+"""
+SUBMIT JOB syncing AS MERGE INTO synced USING (VALUES (1), (2)) s (n) ON id = n
+WHEN NOT MATCHED THEN INSERT VALUES (n, ai_complete('synced ' || n)) WHEN NOT MATCHED BY SOURCE THEN DELETE""");
+      sql.run("INSERT INTO synced VALUES (99, 'late')");
+    } finally {
+      cluster.gateway().configure(Map.of("stalled", false));
+    }
+    sql.run("WAIT FOR JOB syncing");
+
+    assertThat(sql.rows("SELECT id FROM synced ORDER BY id"))
+        .containsExactly(List.of("1"), List.of("2"));
+  }
+
+  @Test
+  void aChangeIsWholeThoughFewOfItsRowsAreFetched() throws Exception {
+    sql.run("CREATE TABLE partly (id int)");
+    try (var statement = sql.connection().createStatement()) {
+      statement.setMaxRows(2);
+      statement.executeQuery("INSERT INTO partly SELECT id FROM numbers RETURNING id").close();
+    }
+
+    assertThat(value("SELECT count(*) FROM partly")).isEqualTo("20000");
   }
 
   @Test

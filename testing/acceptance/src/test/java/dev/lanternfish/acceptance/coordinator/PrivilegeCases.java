@@ -121,6 +121,7 @@ final class PrivilegeCases {
           inSchema("CREATE FUNCTION s.h() RETURNS int RETURN s.g()", CREATES_IN_SCHEMA, EXECUTES),
           inSchema(
               "CREATE OR REPLACE FUNCTION s.g() RETURNS int RETURN 2", CREATES_IN_SCHEMA, OWNS),
+          inSchema("CREATE FUNCTION s.g(n int) RETURNS int RETURN n", CREATES_IN_SCHEMA, OWNS),
           inSchema("DROP FUNCTION s.g", OWNS),
           inSchema("ALTER FUNCTION s.g() RENAME TO h", OWNS),
           inSchema("GRANT EXECUTE ON FUNCTION s.g TO other", OWNS),

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** The statements around a nightly job, each timed through JDBC and then checked. */
 @Command(name = "pipeline", description = "Time a view's refresh, and the statements around it.")
 public final class PipelineBench implements Callable<Integer> {
-  
+
   private static final String TICKETS =
       "SELECT id, id %% 1000 AS account, 'ticket ' || %s AS body FROM generate_series(%d::bigint, %d) AS id";
 
@@ -26,12 +26,12 @@ public final class PipelineBench implements Callable<Integer> {
   long rows = 40_000_000;
 
   @Option(names = "--texts", description = "How many of their texts are distinct.")
-int texts = 20_000;
+  int texts = 20_000;
 
-@Option(names = "--only-refresh")
-boolean onlyRefresh;
+  @Option(names = "--only-refresh")
+  boolean onlyRefresh;
 
-@Option(names = "--workers")
+  @Option(names = "--workers")
   int workers = 4;
 
   @Override
@@ -48,17 +48,17 @@ boolean onlyRefresh;
       var steps = new Steps(sql, gateway.client());
       refresh(steps);
       if (!onlyRefresh) {
-prompts(steps);
-      changes(steps);
-      files(steps, scratch.dir());
-}
+        prompts(steps);
+        changes(steps);
+        files(steps, scratch.dir());
+      }
     }
     return 0;
   }
 
   private void refresh(Steps steps) throws SQLException {
     long added = rows / 1000;
-int newTexts = texts / 1000;
+    int newTexts = texts / 1000;
 
     steps.sql.run("CREATE FUNCTION gist(t text) RETURNS text RETURN ai_summarize(t)");
     double first =
