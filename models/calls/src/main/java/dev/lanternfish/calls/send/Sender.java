@@ -32,7 +32,7 @@ public final class Sender {
   private static final long TICK = MILLISECONDS.toNanos(25);
 
   /** Permits are taken in small bursts, which saves wake-ups and system calls. */
-  private static final long SHORTEST_SLEEP = MILLISECONDS.toNanos(10);
+  private static final long USUAL_SLEEP = MILLISECONDS.toNanos(10);
 
   /** A write may follow its lease check this late, and still be within 2 s of a cancel. */
   private static final long LATEST_WRITE = MILLISECONDS.toNanos(400);
@@ -226,7 +226,9 @@ public final class Sender {
     Permits.Permit permit = permits.tryAcquire(tokens);
     if (permit == null) {
       lacksPermits = true;
-      pumpIn(Math.max(SHORTEST_SLEEP, permits.nanosUntilRetry(tokens)));
+      // Permits come back in the bursts that they left in, and each idles until it is noticed.
+      long retry = permits.nanosUntilRetry(tokens);
+      pumpIn(retry < USUAL_SLEEP / 2 ? USUAL_SLEEP : retry);
       permits.onFreeSlot(() -> loop.execute(this::slotFreed));
       return Step.WAIT;
     }
