@@ -40,6 +40,7 @@ final class Inbox {
   private boolean due;
 
   private boolean pausing;
+  private boolean hasPaused;
 
   /** Takes a row that is about to make this many calls, perhaps none. */
   synchronized void expect(WaitingRow row, int calls) {
@@ -74,11 +75,18 @@ final class Inbox {
       return false;
     }
     due = openCalls < BUSY_CALLS || complete.size() >= openCalls / CALLS_PER_WAITING_ROW;
-    if (!due && !pausing) {
+    if (!due) {
+      pause();
+    }
+    return due;
+  }
+
+  private void pause() {
+    hasPaused = true;
+    if (!pausing) {
       pausing = true;
       AFTER_A_PAUSE.execute(this::endPause);
     }
-    return due;
   }
 
   private void endPause() {
@@ -112,9 +120,14 @@ final class Inbox {
     return due ? NOT_BLOCKED : arrived.next();
   }
 
-  /** Wakes the driver shortly, to look again at what changes with time alone. */
-  void wakeSoon() {
-    if (ticking.compareAndSet(false, true)) {
+  /**
+   * Wakes the driver shortly, to look again at what changes with time alone. Once answers stream
+   * in, the end of their pause does for that too.
+   */
+  synchronized void wakeSoon() {
+    if (hasPaused && openCalls >= BUSY_CALLS) {
+      pause();
+    } else if (ticking.compareAndSet(false, true)) {
       AFTER_A_TICK.execute(
           () -> {
             ticking.set(false);
