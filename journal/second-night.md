@@ -32,7 +32,13 @@ does not exist, and once on the night when it comes twice.
 | Option | Verdict |
 |---|---|
 | A hidden table of input hashes and answers, joined before each call | A join for each call site, with guards and chains to rewrite. Not built |
-| **A generation of the answer store for the view alone, with no expiry** | Built: the model is bound with another generation, and nothing else changes. A text that a plain query has asked about is paid for once more |
+| A generation of the answer store for the view alone, with no expiry | Built first: the model is bound with another generation, and nothing else changes. But a view over the query of last night's job bought all 20,000 answers again |
+| The model's own generation, with answers that do not expire | `CLEAR MODEL CACHE` could then not erase it. Not built |
+| **The view's generation, which copies from the model's and writes to both** | Built. Each answer is stored twice until the model's copy expires |
+
+The generation was hashed into each key, so the two copies had different owners. Keys are now hashed with one salt for the model's life, and the generation
+changes only the bits that do not pick the shard. For a model of format 1 the salt is its generation at the upgrade, so its keys stay. A vector is copied only
+if both generations' vectors are of one model.
 
 The generation is committed before the view is, under its name. A random one would have lost all that a failed `CREATE`
 had paid for.

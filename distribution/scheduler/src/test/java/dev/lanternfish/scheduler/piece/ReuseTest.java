@@ -136,7 +136,7 @@ class ReuseTest {
                     SMALL,
                     model("quill-large", 0, 0.15),
                     model("quill-small", 1, 0.15),
-                    SMALL.withCache(1, SMALL.cacheTtl()))
+                    SMALL.keepingIn(new Model.Cache(1, SMALL.cacheTtl())))
                 .map(ReuseTest::lineageWith))
         .doesNotHaveDuplicates();
   }

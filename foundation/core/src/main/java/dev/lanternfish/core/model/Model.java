@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param systemMessage whether the model takes one
  * @param reuseAnswers whether equal requests share an answer, or each row gets its own sample
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
+ * @param common the model's own cache, if a materialized view has put another in its place
  */
 public record Model(
     String name,
@@ -35,6 +36,7 @@ public record Model(
     Sharing sharing,
     Duration cacheTtl,
     long cacheGeneration,
+    @Nullable Cache common,
     Origin origin) {
   public static final String NO_PARAMETERS = "{}";
 
@@ -64,13 +66,15 @@ public record Model(
    */
   public record Prices(double input, double cachedInput, double output, boolean stated) {}
 
+  public record Cache(long generation, Duration ttl) {}
+
   /**
-   * What a model had in store format 1. The URL and output cap were part of each answer's key, and
-   * stay in its keys whatever the model's present options are. The pack's size was not, so answers
-   * of that size keep their keys.
+   * What a model had in store format 1. The URL, output cap and generation were part of each
+   * answer's key, and stay in its keys whatever the model's present options are. The pack's size
+   * was not, so answers of that size keep their keys.
    */
-  public record Origin(String url, int maxOutputTokens, int packRows) {
-    public static final Origin NONE = new Origin("", 0, 1);
+  public record Origin(String url, int maxOutputTokens, int packRows, long generation) {
+    public static final Origin NONE = new Origin("", 0, 1, 0);
   }
 
   /** With the defaults of CREATE MODEL for the other options. */
@@ -103,36 +107,30 @@ public record Model(
         Sharing.ALL,
         cacheTtl,
         cacheGeneration,
+        null,
         Origin.NONE);
   }
 
   /** The same model, with the same answers, behind its fallback gateway. */
   public Model onFallback() {
-    return new Model(
-        name,
-        requireNonNull(fallback),
-        null,
-        kind,
-        remoteName,
-        prices,
-        temperature,
-        parameters,
-        maxOutputTokens,
-        packRows,
-        structuredOutput,
-        systemMessage,
-        reuseAnswers,
-        sharing,
-        cacheTtl,
-        cacheGeneration,
-        origin);
+    return with(requireNonNull(fallback), null, new Cache(cacheGeneration, cacheTtl), common);
   }
 
-  public Model withCache(long generation, Duration ttl) {
+  /** The same model, which also keeps its answers in a cache of their own. */
+  public Model keepingIn(Cache own) {
+    return with(gateway, fallback, own, new Cache(cacheGeneration, cacheTtl));
+  }
+
+  /** The reverse of {@link #keepingIn}. */
+  public Model inCommon() {
+    return with(gateway, fallback, requireNonNull(common), null);
+  }
+
+  private Model with(Gateway first, @Nullable Gateway second, Cache own, @Nullable Cache other) {
     return new Model(
         name,
-        gateway,
-        fallback,
+        first,
+        second,
         kind,
         remoteName,
         prices,
@@ -144,8 +142,9 @@ public record Model(
         systemMessage,
         reuseAnswers,
         sharing,
-        ttl,
-        generation,
+        own.ttl(),
+        own.generation(),
+        other,
         origin);
   }
 

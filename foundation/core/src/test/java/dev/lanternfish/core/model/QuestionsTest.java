@@ -61,7 +61,7 @@ class QuestionsTest {
 
   @Test
   void eachSizeOfPackHasItsOwnAnswersAndAnUpgradedModelKeepsItsKeys() {
-    Model.Origin sixteen = new Model.Origin("http://old", 9, 16);
+    Model.Origin sixteen = new Model.Origin("http://old", 9, 16, 0);
 
     assertThat(Stream.of(1, 4, 16).map(rows -> packed(rows, Model.Origin.NONE)))
         .doesNotHaveDuplicates();

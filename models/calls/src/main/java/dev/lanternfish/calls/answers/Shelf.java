@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.core.model.Model;
 import java.util.HexFormat;
@@ -9,8 +10,24 @@ public record Shelf(long id, String gateway) {
   static final String ROOT = "answers/v1/";
 
   public static Shelf of(Model model) {
-    return new Shelf(
-        Deal.hash(model.cacheGeneration() + " " + model.name()), model.gateway().name());
+    return new Shelf(id(model, model.cacheGeneration()), model.gateway().name());
+  }
+
+  /** What all of a model's keys are hashed with. */
+  public static long salt(Model model) {
+    return id(model, model.origin().generation());
+  }
+
+  /**
+   * Turns a hash with that salt into this shelf's key, or back. One input thus has the same owner
+   * on every shelf of its model.
+   */
+  public CallKey turn(CallKey key, long salt) {
+    return id == salt ? key : key.derive(id);
+  }
+
+  private static long id(Model model, long generation) {
+    return Deal.hash(generation + " " + model.name());
   }
 
   /** Where a shelf's segments are in the store. */

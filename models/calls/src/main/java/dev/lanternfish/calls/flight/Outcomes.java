@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * What one statement finds of one model in the store, and leaves there. Values are for everyone. A
  * row's failure is kept under a key that only this run of the statement looks for, so that it is
  * bought once, through replays and takeovers, and a call has one outcome wherever it is used.
+ *
+ * <p>A materialized view has a shelf of its own. It copies what it misses there from the model's
+ * common shelf, and leaves what it buys on both.
  */
 final class Outcomes implements Flusher.Flushable {
   /** A replay needs the statement's own answers, even of a model whose cache_ttl is zero. */
@@ -61,6 +64,8 @@ final class Outcomes implements Flusher.Flushable {
   private final Room.Share share;
   private final Model model;
   private final Shelf shelf;
+  private final long salt;
+  private final @Nullable Outcomes common;
   private final long writer;
   private final long run;
   private final long startedAtMillis;
@@ -96,6 +101,11 @@ final class Outcomes implements Flusher.Flushable {
     this.share = share;
     this.model = model;
     shelf = Shelf.of(model);
+    salt = Shelf.salt(model);
+    common =
+        model.common() != null && model.reuseAnswers()
+            ? new Outcomes(storage, loop, flusher, statement, share, model.inCommon())
+            : null;
     writer = Deal.hash(statement.id());
     // A failure under one cap says nothing about another.
     run =
@@ -127,6 +137,9 @@ final class Outcomes implements Flusher.Flushable {
 
   void close() {
     held.clear();
+    if (common != null) {
+      common.close();
+    }
   }
 
   /** Stored answers are read only as fast as their askers take them. */
@@ -150,8 +163,23 @@ final class Outcomes implements Flusher.Flushable {
     cleanShards = new BitSet();
   }
 
-  /** Tells the listener whose vectors the model's are, at once after the first time. */
+  /**
+   * Tells the listener whose vectors the model's are, at once after the first time. If the two
+   * shelves differ, it hears the one that does not admit the offer.
+   */
   void vectorSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
+    shelfSpace(
+        offered,
+        own -> {
+          if (common != null && own.admits(offered)) {
+            common.shelfSpace(offered, listener);
+          } else {
+            listener.accept(own);
+          }
+        });
+  }
+
+  private void shelfSpace(VectorSpace offered, Consumer<VectorSpace> listener) {
     if (vectorSpace != null) {
       listener.accept(vectorSpace);
       return;
@@ -168,6 +196,17 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   void store(CallKey key, Question question, Result.Value value) {
+    keep(key, question, value);
+    if (common != null) {
+      common.keep(keyOn(common, key), question, value);
+    }
+  }
+
+  private CallKey keyOn(Outcomes other, CallKey key) {
+    return other.shelf.turn(shelf.turn(key, salt), salt);
+  }
+
+  private void keep(CallKey key, Question question, Result.Value value) {
     put(key, value.bytes());
     sawValue = true;
     if (questionMarks < QUESTION_MARKS) {
@@ -267,6 +306,53 @@ final class Outcomes implements Flusher.Flushable {
     return age < model.cacheTtl().toMillis() ? Frame.Source.CACHED : null;
   }
 
+  /** Copies an answer from the common shelf, unless it is a vector unlike those on this one. */
+  private final class Loan implements Reader {
+    private final Outcomes lender;
+    private final CallKey key;
+    private final Question question;
+    private final Reader reader;
+
+    Loan(Outcomes lender, CallKey key, Question question, Reader reader) {
+      this.lender = lender;
+      this.key = key;
+      this.question = question;
+      this.reader = reader;
+    }
+
+    @Override
+    public void found(Result result, Frame.Source source) {
+      if (!(result instanceof Result.Value value)) {
+        reader.found(result, source);
+      } else if (model.kind() == Model.Kind.EMBEDDING) {
+        lender.shelfSpace(
+            VectorSpace.of("", value),
+            theirs -> shelfSpace(theirs, ours -> take(ours.admits(theirs), value, source)));
+      } else {
+        take(true, value, source);
+      }
+    }
+
+    private void take(boolean comparable, Result.Value value, Frame.Source source) {
+      if (comparable) {
+        keep(key, question, value);
+        reader.found(value, source);
+      } else {
+        missed();
+      }
+    }
+
+    @Override
+    public void missed() {
+      reader.missed();
+    }
+
+    @Override
+    public void held() {
+      reader.held();
+    }
+  }
+
   /** The run's own failure outranks a value that another statement has bought since. */
   private final class Search implements AnswerStore.Lookup {
     private final CallKey key;
@@ -332,6 +418,9 @@ final class Outcomes implements Flusher.Flushable {
           && question.shape().isAnswer(value.value())) {
         sawValue = true;
         reader.found(new Result.Value(value.value()), source);
+      } else if (common != null) {
+        common.lookUp(
+            keyOn(common, key), question, new Loan(common, key, question, reader), queued);
       } else if (statement.models().cache() == ModelSettings.Cache.ONLY) {
         // Neither shared nor a hit.
         reader.found(NOT_STORED, Frame.Source.PAID);

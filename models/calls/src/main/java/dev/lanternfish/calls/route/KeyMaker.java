@@ -26,13 +26,17 @@ final class KeyMaker {
   final Question question;
   private final byte[] digest;
   private final boolean sampled;
+  private final Shelf shelf;
+  private final long salt;
 
   KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
     this.options = options;
     question = site.function().question(options);
     sampled = !site.model().reuseAnswers();
+    shelf = Shelf.of(site.model());
+    salt = Shelf.salt(site.model());
     MessageDigest hash = SHA_256.get();
-    hash.update(Longs.toByteArray(Shelf.of(site.model()).id()));
+    hash.update(Longs.toByteArray(salt));
     hash.update(AnswerIdentity.of(site.model(), question));
     if (site.model().packRows() > 1 && site.packingTolerance() < Agreement.PACKING_TOLERANCE) {
       // Answers whose packs passed a looser check would break this site's promise.
@@ -54,7 +58,7 @@ final class KeyMaker {
       hash.update(Longs.toByteArray(sample));
     }
     hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
-    return CallKey.read(ByteBuffer.wrap(hash.digest()));
+    return shelf.turn(CallKey.read(ByteBuffer.wrap(hash.digest())), salt);
   }
 
   private static MessageDigest sha256() {

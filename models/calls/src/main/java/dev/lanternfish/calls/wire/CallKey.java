@@ -20,7 +20,7 @@ public record CallKey(long first, long second, long third, long fourth) {
     return new CallKey(shard, shard, 0, 0).derive(name);
   }
 
-  /** Another key in the same shard, for a note about this one. */
+  /** Another key in the same shard, as for a note about this one. Twice gives this back. */
   public CallKey derive(long name) {
     return new CallKey(first, second ^ name, third ^ name, ~fourth);
   }

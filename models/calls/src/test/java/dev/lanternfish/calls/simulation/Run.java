@@ -116,6 +116,7 @@ final class Run {
             sharing,
             Duration.ofDays(30),
             0,
+            null,
             Model.Origin.NONE);
     startedAt = world.time.seconds();
     grant = world.control.leases.grant(id);

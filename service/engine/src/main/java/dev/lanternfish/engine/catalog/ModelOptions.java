@@ -68,6 +68,7 @@ final class ModelOptions {
                 .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
                 .orElse(DEFAULT_CACHE_TTL),
             entry.cacheGeneration(),
+            null,
             entry.origin());
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {

@@ -33,7 +33,10 @@ final class ModelUpgrade {
       upgraded.putPOJO(
           "origin",
           new Model.Origin(
-              url, options.path("max_output_tokens").asInt(), options.path("pack_rows").asInt(1)));
+              url,
+              options.path("max_output_tokens").asInt(),
+              options.path("pack_rows").asInt(1),
+              model.path("cacheGeneration").asLong()));
       upgraded.put(
           "defaultOfKind", kinds.add(options.path("kind").asText("chat").toLowerCase(Locale.ROOT)));
       change = change.put(Keyspace.MODELS.key(model.path("name").asText()), upgraded);

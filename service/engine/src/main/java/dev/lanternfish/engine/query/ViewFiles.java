@@ -67,9 +67,9 @@ public final class ViewFiles {
     this.store = store;
   }
 
-  /** A model whose answers go to a view's own generation, where they do not expire. */
+  /** A model whose answers also go to a view's own generation, where they do not expire. */
   static Model keepingAnswers(Model model, long generation) {
-    return model.withCache(generation, FOR_EVER);
+    return model.keepingIn(new Model.Cache(generation, FOR_EVER));
   }
 
   long claimAnswers(QualifiedName view) {

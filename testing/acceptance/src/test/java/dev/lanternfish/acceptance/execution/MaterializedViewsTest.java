@@ -2,6 +2,7 @@ package dev.lanternfish.acceptance.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class MaterializedViewsTest {
@@ -23,7 +26,7 @@ class MaterializedViewsTest {
   @BeforeEach
   void connect() throws Exception {
     sql = cluster.connect();
-    sql.run("SET model_hedging = off");
+    sql.run("SET model_hedging = off; CLEAR MODEL CACHE");
     sql.run("DROP TABLE IF EXISTS tickets, regions CASCADE");
     rig.createTickets("tickets", 4, 50);
     sql.run(
@@ -73,15 +76,34 @@ class MaterializedViewsTest {
     assertThat(callsOf("SUBMIT JOB once AS " + refresh + "; WAIT FOR JOB once")).isEqualTo(1);
     assertShows("digest", query);
 
-    sql.run("UPDATE regions SET region = 'north' WHERE n = 1");
+    sql.run("CLEAR MODEL CACHE; UPDATE regions SET region = 'north' WHERE n = 1");
     assertThat(sql.rows("EXPLAIN " + refresh).getFirst().getFirst())
         .startsWith("Refresh: in full this time");
     assertThat(callsOf(refresh)).isZero();
     assertShows("digest", query);
 
-    sql.run("OPTIMIZE tickets; OPTIMIZE digest");
+    sql.run("CLEAR MODEL CACHE; OPTIMIZE tickets; OPTIMIZE digest");
     assertThat(callsOf(refresh)).isZero();
     assertShows("digest", query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ai_summarize", "ai_embed"})
+  void aViewAndOtherStatementsPayOnceBetweenThem(String function) throws Exception {
+    String query = "SELECT id, %s(body)::text FROM tickets".formatted(function);
+    cluster.gateway().reset();
+    sql.run(query + " WHERE id <= 120");
+    sql.run("CREATE MATERIALIZED VIEW %s AS %s".formatted(function, query));
+    assertShows(function, query);
+    long paid = cluster.gateway().reset().inputTokens;
+
+    sql.run("CLEAR MODEL CACHE; UPDATE tickets SET id = -id");
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW " + function)).isZero();
+    sql.run(query);
+    // Each request's tokens are rounded.
+    assertThat(paid)
+        .isPositive()
+        .isCloseTo(cluster.gateway().stats().inputTokens, withinPercentage(10));
   }
 
   @Test

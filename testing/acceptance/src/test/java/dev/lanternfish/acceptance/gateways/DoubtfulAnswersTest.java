@@ -81,6 +81,20 @@ class DoubtfulAnswersTest {
   }
 
   @Test
+  void aViewCopiesNoStoredVectorOfAnotherModel() throws Exception {
+    String model = define("kind = 'embedding'");
+    sql.run("CREATE TABLE texts AS SELECT 'my parcel' AS body");
+    sql.run("CREATE MATERIALIZED VIEW vectors AS SELECT ai_embed(body) FROM texts");
+    gateway.client().configure(Map.of("served_model", "other"));
+    sql.run("CLEAR MODEL CACHE FOR MODEL " + model);
+    sql.run("INSERT INTO texts VALUES ('a'); SELECT ai_embed('a')");
+
+    assertThatThrownBy(() -> sql.run("REFRESH MATERIALIZED VIEW vectors"))
+        .hasMessageContaining("from \"other\"");
+    sql.run("DROP TABLE texts CASCADE");
+  }
+
+  @Test
   void aTranslationIsAskedAgainWhereOnlyItsCapOverflows() throws Exception {
     gateway.client().configure(Map.of("context_tokens", 4096, "cap_takes_context", true));
     define("temperature = 0");
