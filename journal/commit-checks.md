@@ -26,7 +26,16 @@ One run each on a busy machine, with a directory store and ten inserts a second 
   compared columns now rule most out. Reading the keys would be exact, but costs a scan at the commit; it was not built.
 - The rerun first covered Execute and Sync only. A test of JDBC's scripts met the conflict in the second statement's Parse.
 
-## What the random test misses
-Of four faults planted by the test's author, the seeded transactions caught two, and missed a lost update and a duplicate
-key. A workload with more meetings on the same rows caught those and missed the other two. The first was kept. Fixed cases
-in `ConflictsTest` and `SessionsTest` are written for all four.
+## The random test
+At first two sessions took turns at random for 350 steps. Of four planted faults that caught two, and missed a lost update and a duplicate
+key; a workload with more meetings on the same rows caught those and missed the other two. Tuning the odds could not win, since each check needs one
+pair of transactions to meet at one point. Uncommitted steps are invisible, so an interleaving comes down to one transaction committing between two
+statements of another. There are about 230 such meetings of 15 kinds of transaction, and the test now holds them all, in an order that the seed picks.
+
+Of 19 planted faults, one for each check, the first version of that caught 16. The test's author planted them.
+
+| missed | why | now |
+|---|---|---|
+| `DROP COLUMN` relies only on the shape | The rename that followed it in the script conflicted anyway | Caught by a script that drains a column |
+| The table's id is not compared | After earlier column changes, a copy had other column ids, and conflicted for that | Caught by copying twice |
+| A new table's name is not checked again | The engine checks the same name among its relations | Still passes: the check is a second one |

@@ -99,7 +99,26 @@ nothing, which suggests that it is the dead worker's permits, and that few worke
 - **A sample is tied to its row's place in a staged file.** If that file is made again, as when the target gains a
   column and also loses a race, its samples are bought again. A call straight on a scan is not affected.
 
+## A LIMIT in pieces
+
+A job whose LIMIT stopped a model predicate streamed, so each failure replayed it whole. Staging its calls would ask about every row.
+
+| Option | Verdict |
+|---|---|
+| One piece at a time, each with the rows still lacking | Exact, but each waits 40 s for its stragglers after 7 s of asking: 15% of the quota, by arithmetic |
+| Start the next piece as if the stragglers will be rejected | Can pass the promised calls by as many as are undecided, about 4,500 at 15,000 a second |
+| Stream, and change to pieces after the first loss | An unordered replay picks other rows, and pays for them |
+| **Give the next piece what would be lacking if every undecided row passed** | Never too many calls. A piece that reaches that limit too soon is done again from stored answers, once |
+
+The planner turns the call's own limit into pacing, so pieces differ only in the count of their `Limit`. They read straight from the scan, one after the
+other, because staging two billion rows for `LIMIT 100` would be far worse than any replay. Below 2% of rows passing the plain filter, one reader could not fill a quota, so those are staged.
+
+## A sort's last step
+
+It was one piece on the coordinator. A sampling stage before the sort, as Spark has, needs a new operator and a second pass. But the runs that pieces leave are already sorted, so each notes
+every 8,192nd key with its record, and the coordinator cuts the merged samples into ranges. The samples also say which rows of each run a range must read. Ties are broken by run and position, so
+`ORDER BY status` is shared out too.
+
 ## Still open
 
-A job whose LIMIT stops a model predicate streams, and replays from stored answers. The last step of a sort, and a window
-with no partition, are one piece. Small files from the shrinking pieces at a stage's end are not merged.
+A LIMIT that stops calls through an aggregate, a window, a union or a gate still streams: its state spans rows, so pieces would have to be cut between groups. A window with no partition, and a recursion, are one piece.
