@@ -78,7 +78,7 @@ class HoldTest extends Scenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 10", "true, 64"})
+  @CsvSource({"false, 5", "true, 64"})
   void afterACrashOfAllItWaitsAMinuteOnlyForMachinesThatAreGone(boolean replaced, int most) {
     start(perSecond(RATE), 2, 8);
     world.machines.forEach(replaced ? Machine::replace : machine -> machine.kill(true));

@@ -3,14 +3,15 @@ package dev.lanternfish.calls.simulation;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.cluster.Deal;
 import org.junit.jupiter.api.Test;
 
-/** Slow requests that are open at an owner when it loses its shards, and so its permits. */
+/** Calls that are under way when an owner loses its shards, and so its permits. */
 class MovedShardsTest extends Simulated {
   private static final int ROWS = 8;
 
   @Test
-  void theNewOwnerHedgesThem() {
+  void theNewOwnerHedgesSlowOnes() {
     Run query = strand(Long.MAX_VALUE).finish().assertRight();
 
     assertThat(query.seconds).isLessThan(3);
@@ -21,6 +22,19 @@ class MovedShardsTest extends Simulated {
   @Test
   void thatCountsAgainstTheStatementsHedges() {
     assertThat(strand(2).finish().assertRight().stats().calls()).isEqualTo(ROWS + 2);
+  }
+
+  /** The unsent calls are what a task keeps few of, so these would soon stop all its others. */
+  @Test
+  void aJobsCallsThatWaitForALoadAreNotCountedAsUnsent() {
+    world.loadingShards = Deal.SHARDS / 8;
+    Run job = world.job(rows("row", 800)).start();
+    world.time.run(10);
+
+    assertThat(job.answered).isBetween(600, 750);
+    assertThat(job.caller.unsent(job.site(0))).isZero();
+    world.loadingShards = 0;
+    assertThat(job.finish().assertRight().stats().calls()).isEqualTo(800);
   }
 
   private Run strand(long maxHedges) {

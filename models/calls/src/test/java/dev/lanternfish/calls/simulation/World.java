@@ -47,6 +47,10 @@ final class World implements AutoCloseable {
   CallStats daily = CallStats.ZERO;
 
   Bug bug = Bug.NONE;
+
+  /** The look-ups of this many shards are held, as behind a long load. */
+  int loadingShards;
+
   private final Map<CallKey, Stored> store = new HashMap<>();
   private final Map<String, VectorSpace> spaces = new HashMap<>();
   private final Spool spool;
@@ -146,6 +150,11 @@ final class World implements AutoCloseable {
     /** Look-ups come back in any order, as those that must read the store do. */
     @Override
     public void lookUp(Shelf shelf, AnswerStore.Lookup lookup) {
+      if (lookup.key().shard() < loadingShards) {
+        lookup.held();
+        loop.schedule(() -> lookUp(shelf, lookup), Timeline.nanos(1));
+        return;
+      }
       Stored found = store.get(lookup.key());
       loop.schedule(() -> lookup.found(found), time.random.nextLong(100_000, 5_000_000));
     }
