@@ -49,7 +49,11 @@ final class Client implements AutoCloseable {
   }
 
   <T> T oneOf(T[] choices) {
-    return choices[random.nextInt(choices.length)];
+    return oneOf(List.of(choices));
+  }
+
+  <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
   }
 
   /** Runs the work on any coordinator that answers, with these settings. */

@@ -38,6 +38,11 @@ sealed interface Event {
       return state.equals(SUCCESS);
     }
 
+    /** As the reply to work that began earlier. */
+    Reply since(double start) {
+      return new Reply(coordinator, start, ended, state, message);
+    }
+
     /** What became of a write whose last statement got this reply. */
     Fate fate() {
       if (succeeded()) {
@@ -82,6 +87,24 @@ sealed interface Event {
 
   /** How many rows of each write the ledger held. */
   record Read(Reply reply, Map<String, Long> rowsByTag) implements Event {}
+
+  /** The trails that a change of the notes returned, and those that a read found afterwards. */
+  record Returned(Prompt prompt, Ids ids, List<Row> returned, List<Row> stored) implements Event {}
+
+  /** How many rows the notes had, and how many distinct ones had their own filler. */
+  record Census(Reply reply, long rows, long intact) implements Event {}
+
+  /** What the view of the notes held after a refresh. The read spans that refresh. */
+  record Refreshed(Read read, List<Row> rows) implements Event {}
+
+  /** An unhedged query got all its answers, and no other statement uses its tag. */
+  record Bought(Prompt prompt, Ids ids, Reply reply) implements Event {}
+
+  /** The calls that {@code system.queries} showed for such a query. */
+  record Billed(String tag, Reply reply, long calls) implements Event {}
+
+  /** The answers of such a query that were still stored after the faults. */
+  record Recalled(Bought bought, List<Row> rows) implements Event {}
 
   /** An UPDATE that adds one to the counter. */
   record Increment(Fate fate) implements Event {}

@@ -44,21 +44,20 @@ public final class FaultCheck {
     this.client = new Client(logins, recorder, seed);
   }
 
-  /** The cluster must be empty, and nothing else may use the gateway. */
+  /** The short run. The cluster must be empty, and nothing else may use the gateway. */
   public static Report run(
       Logins logins, FakeModelClient gateway, Limits limits, long seed, Faults faults)
       throws IOException, InterruptedException {
-    return run(logins, gateway, limits, seed, faults, List.of());
+    return run(logins, gateway, limits, seed, faults, Extras.NONE);
   }
 
-  /** With further clients, which need more than a connection. */
   static Report run(
       Logins logins,
       FakeModelClient gateway,
       Limits limits,
       long seed,
       Faults faults,
-      List<Load.Step> extras)
+      Extras extras)
       throws IOException, InterruptedException {
     gateway.configure(
         Map.of(
@@ -81,10 +80,11 @@ public final class FaultCheck {
     return new Report(history, limits);
   }
 
-  private History record(Faults faults, List<Load.Step> extras)
+  private History record(Faults faults, Extras extras)
       throws IOException, InterruptedException {
     try (client) {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
+      require(client.run("set-up", "", extras.setUp()));
       recorder.note("the load begins");
       try (Load load = new Load(client, gateway, limits.quota(), extras)) {
         faults.inflict(recorder);
@@ -144,23 +144,23 @@ public final class FaultCheck {
       new Writer(client).write(kind);
       new Writer(client).read();
     }
-    for (Picker.Kind kind : Picker.Kind.values()) {
+    for (Picker.Kind kind : Picker.Kind.STATEMENTS) {
       new Picker(client, limits.quota()).pick(kind);
     }
     new Spender(client, limits.quota()).overspend();
   }
 
   /** These mostly wait, so they run together. */
-  private void runSlowKinds(List<Load.Step> extras) {
-    List<Load.Step> steps = new ArrayList<>(extras);
+  private void runSlowKinds(Extras extras) {
+    List<Load.Step> steps = new ArrayList<>(extras.inCalm());
     for (Revoker.Kind kind : Revoker.Kind.values()) {
       steps.add(each -> new Revoker(each).revoke(kind));
     }
     for (JobShape shape : JobShape.values()) {
       steps.add(
           each ->
-              new JobRunner(each, gateway)
-                  .run(JobRunner.Kind.UNDISTURBED, shape, limits.quota() / 2));
+              new JobRunner(each)
+                  .run(gateway, JobRunner.Kind.UNDISTURBED, shape, limits.quota() / 2));
     }
     Load.once(client, steps);
   }
@@ -199,7 +199,7 @@ public final class FaultCheck {
             "",
             sql -> {
               counter.set((long) sql.number("SELECT sum(n) FROM counter"));
-              for (var row : sql.rows("SELECT id, answer, tag FROM " + Schema.LEDGER)) {
+              for (var row : sql.rows("SELECT id, answer, tag FROM (" + Schema.LEDGER + ") AS ledger")) {
                 ledger
                     .computeIfAbsent(Objects.requireNonNull(row.get(2)), _ -> new ArrayList<>())
                     .add(Row.of(row));

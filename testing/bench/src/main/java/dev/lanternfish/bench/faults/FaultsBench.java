@@ -124,7 +124,7 @@ public final class FaultsBench implements Callable<Integer> {
         new FakeModelClient(gateway),
         new Limits(workers, quota, http),
         seed,
-        new RemoteFaults(Duration.ofSeconds(seconds), faultTimes));
+        new RemoteFaults(Duration.ofSeconds(seconds), faultTimes), Extras.full(quota));
   }
 
   private Report checkLocal() throws IOException, InterruptedException {
@@ -162,8 +162,8 @@ public final class FaultsBench implements Callable<Integer> {
             seed,
             new LocalFaults(new Testbed(cluster, model, lan, store), chosenFaults(), seed),
             lan == null
-                ? List.of()
-                : List.of(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
+                ? Extras.full(quota)
+                : Extras.full(quota).withSlowClient(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
       } finally {
         saveLogs(cluster);
       }

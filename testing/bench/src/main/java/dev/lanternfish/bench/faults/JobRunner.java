@@ -17,8 +17,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Runs jobs that each want the whole quota. */
-record JobRunner(Client client, FakeModelClient gateway) {
+/** Runs jobs. */
+record JobRunner(Client client) {
   /** The id of a row that another writer adds to a job's target, and that the job does not want. */
   private static final long BYSTANDER = 0;
 
@@ -28,7 +28,8 @@ record JobRunner(Client client, FakeModelClient gateway) {
     CANCELLED
   }
 
-  void run(Kind kind, JobShape shape, long rows) throws InterruptedException {
+  /** A job that wants the whole quota. */
+  void run(FakeModelClient gateway, Kind kind, JobShape shape, long rows) throws InterruptedException {
     Recorder recorder = client.recorder;
     String name = recorder.newTag("job");
     Prompt prompt = new Prompt(name, Prompt.Function.COMPLETE, client.random.nextBoolean());
@@ -51,7 +52,7 @@ record JobRunner(Client client, FakeModelClient gateway) {
     if (shape.changesRows()) {
       client.insist("INSERT INTO %s VALUES (%d, NULL, 0)".formatted(name, BYSTANDER));
     }
-    boolean cancelled = kind != Kind.UNDISTURBED && cancel(name);
+    boolean cancelled = kind != Kind.UNDISTURBED && cancel(gateway, name);
     AtomicLong count = new AtomicLong();
     Fate fate = Fate.REFUSED;
     if (!cancelled || kind == Kind.CANCELLED_AND_RESUMED) {
@@ -73,6 +74,13 @@ record JobRunner(Client client, FakeModelClient gateway) {
         shape.changesRows()
             ? readBack(shape, prompt, ids, fate, count.get())
             : new Write(prompt, ids, fate, began, ended));
+  }
+
+  /** Submits any write and waits for it. The reply spans the job's life. */
+  Reply complete(String name, String write) throws InterruptedException {
+    double began = client.recorder.now();
+    client.insist("SUBMIT JOB %s AS %s".formatted(name, write));
+    return await(name, new AtomicLong()).since(began);
   }
 
   private Reply await(String name, AtomicLong count) throws InterruptedException {
@@ -116,7 +124,7 @@ record JobRunner(Client client, FakeModelClient gateway) {
   }
 
   /** Returns false if the job had already ended. */
-  private boolean cancel(String name) throws InterruptedException {
+  private boolean cancel(FakeModelClient gateway, String name) throws InterruptedException {
     Thread.sleep(client.random.nextInt(500, 3000));
     Reply reply =
         client.insist(

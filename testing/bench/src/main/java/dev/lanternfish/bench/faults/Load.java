@@ -21,7 +21,7 @@ final class Load implements AutoCloseable {
   private final CountDownLatch stop = new CountDownLatch(1);
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  Load(Client parent, FakeModelClient gateway, int quota, List<Step> extras) {
+  Load(Client parent, FakeModelClient gateway, int quota, Extras extras) {
     this.parent = parent;
     Duration brief = Duration.ofMillis(300);
     long jobRows = Math.min(Schema.SOURCE.count(), (long) JOB_SECONDS * quota);
@@ -36,8 +36,8 @@ final class Load implements AutoCloseable {
     repeat(
         brief,
         client ->
-            new JobRunner(client, gateway)
-                .run(
+            new JobRunner(client)
+                .run(gateway,
                     client.oneOf(JobRunner.Kind.values()),
                     client.oneOf(JobShape.values()),
                     jobRows));
@@ -45,10 +45,10 @@ final class Load implements AutoCloseable {
     repeat(
         Duration.ofSeconds(3),
         client -> new Revoker(client).revoke(client.oneOf(Revoker.Kind.values())));
-    extras.forEach(step -> repeat(Duration.ofSeconds(15), step));
+    extras.repeated().forEach(each -> repeat(each.pause(), each.step()));
     repeat(
         Duration.ofSeconds(17), client -> new Administrator(client, gateway, quota).lowerQuota());
-    repeat(brief, client -> new Picker(client, quota).pick(client.oneOf(Picker.Kind.values())));
+    repeat(brief, client -> new Picker(client, quota).pick(client.oneOf(Picker.Kind.STATEMENTS)));
     repeat(Duration.ofSeconds(1), client -> new Spender(client, quota).overspend());
     repeat(brief, client -> new CacheClearer(client).clear());
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.faults;
 
+import com.google.common.collect.ImmutableList;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Ids;
 import dev.lanternfish.bench.faults.Event.Pick;
@@ -21,7 +22,10 @@ record Picker(Client client, int quota) {
   enum Kind {
     JOIN,
     ORDERED_JOIN,
-    EXISTS
+    EXISTS,
+    JOB;
+
+    static final ImmutableList<Kind> STATEMENTS = ImmutableList.of(JOIN, ORDERED_JOIN, EXISTS);
   }
 
   void pick(Kind kind) throws InterruptedException {
@@ -50,6 +54,18 @@ record Picker(Client client, int quota) {
     recorder.add(new Pick(kind, query));
     recorder.add(new End(prompt.tag(), "SQLSTATE " + reply.state(), reply.ended()));
     recorder.expect(reply, Reply.SUCCESS, insert);
+  }
+
+  /** A job works in pieces, and with few more rows than it needs, it needs most of its pieces. */
+  void pickInJob() throws InterruptedException {
+    Prompt prompt = Prompt.plain(client.recorder.newTag("pick"));
+    int limit = client.random.nextInt(quota / 20, quota / 2);
+    Ids ids = Schema.someIds(client.random, client.random.nextBoolean() ? 4L * limit : 50_000);
+    String condition = "%s AND %s LIMIT %d".formatted(ids.condition(), prompt.predicate(), limit);
+    Reply reply =
+        new JobRunner(client).complete(prompt.tag(), Schema.insert("picks", prompt, condition));
+    Query query = new Query(prompt, Shape.PREDICATE, ids, limit, true, reply, stored(prompt));
+    client.recorder.add(new Pick(Kind.JOB, query));
   }
 
   private List<Row> stored(Prompt prompt) throws InterruptedException {

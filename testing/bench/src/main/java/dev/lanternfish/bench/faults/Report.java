@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.lanternfish.bench.faults.Event.Refreshed;
+import dev.lanternfish.bench.faults.Event.Returned;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
 import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
@@ -109,6 +111,18 @@ public final class Report {
                 latest(history.all(Revoked.class), Revoked::tag, Revoked::at),
                 history.all(Vanished.class).size(),
                 latest(history.all(Vanished.class), Vanished::tag, Vanished::at)));
+    BillRules bills = new BillRules(history);
+    text.append(
+        """
+        %,d changes returned their rows, %,d refreshes, %,d jobs under a LIMIT
+        %,d bills were judged, and the stored answers of %,d queries
+        """
+            .formatted(
+                history.all(Returned.class).size(),
+                history.all(Refreshed.class).size(),
+                history.all(Pick.class).stream().filter(pick -> pick.kind() == Picker.Kind.JOB).count(),
+                bills.judgedBills().count(),
+                bills.judgedRecalls().count()));
     violations.stream().collect(groupingBy(Violation::promise)).values().stream()
         .flatMap(alike -> alike.stream().limit(SHOWN_FOR_EACH_PROMISE))
         .forEach(

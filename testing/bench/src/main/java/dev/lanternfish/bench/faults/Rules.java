@@ -9,7 +9,15 @@ import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
 import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
 import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
+import static java.util.stream.Collectors.toMap;
 
+import dev.lanternfish.bench.faults.Event.Refreshed;
+import dev.lanternfish.bench.faults.Event.Returned;
+import dev.lanternfish.bench.faults.Event.Census;
+import dev.lanternfish.bench.faults.Event.Recalled;
+import dev.lanternfish.bench.faults.Event.Bought;
+import dev.lanternfish.bench.faults.Event.Billed;
+import java.util.stream.Stream;
 import dev.lanternfish.bench.faults.Event.AfterRevoke;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
 import dev.lanternfish.bench.faults.Event.Budget;
@@ -65,7 +73,11 @@ final class Rules {
     rules.checkCounter();
     CallCount.all(history, limits).forEach(rules::checkCalls);
     new JobRules(history, limits).violations().forEach(rules.violations::add);
+    new BillRules(history).violations().forEach(rules.violations::add);
     List<Read> reads = history.all(Read.class);
+    List<Read> readsOfNotes =
+        Stream.concat(reads.stream(), history.all(Refreshed.class).stream().map(Refreshed::read))
+            .toList();
     for (Event event : history.events()) {
       switch (event) {
         case Query query -> rules.checkResult(query, query.reply().succeeded());
@@ -74,8 +86,14 @@ final class Rules {
         case AskedAgain asked -> rules.checkBoughtAgain(asked);
         case Write write -> {
           rules.checkStoredRows(write);
-          rules.checkVisibility(write, reads);
+          rules.checkVisibility(
+              write, write.prompt().tag().startsWith(Notes.EDIT) ? readsOfNotes : reads);
         }
+        case Returned returned -> rules.checkReturned(returned);
+        case Census census -> rules.checkCensus(census);
+        case Refreshed refreshed -> rules.checkView(refreshed);
+        case Recalled(Bought bought, List<Row> rows) ->
+            rules.checkRows(bought.prompt(), bought.ids(), rows, ANSWERS);
         case End(String tag, String how, double at) ->
             rules.checkSilence(tag, how, history.gateway().tag(tag).lastArrival - at);
         case Halt(String tag, double at, double lastArrival) ->
@@ -96,6 +114,8 @@ final class Rules {
             rules.report(PROGRESS, "an internal error from %s: %s", sql, reply);
         case Failure _,
             Read _,
+            Bought _,
+            Billed _,
             Increment _,
             Outage _,
             Note _,
@@ -148,7 +168,7 @@ final class Rules {
     List<Row> rows = found.getOrDefault(changes, List.of());
     long[] due = ids.stream().filter(id -> committed || rewrite.shape().startsWith(id)).toArray();
     if (!found.keySet().equals(Set.of(changes))
-        || !Arrays.equals(due, rows.stream().mapToLong(Row::id).sorted().toArray())
+        || !Arrays.equals(due, sortedIds(rows))
         || rewrite.reported() != changes * ids.count()
         || !rewrite.keptLateRow()) {
       report(
@@ -165,6 +185,43 @@ final class Rules {
     } else if (committed) {
       checkRows(rewrite.prompt(), ids, rows, WRITES);
     }
+  }
+
+  /** Later changes only add to a trail. */
+  private void checkReturned(Returned change) {
+    long[] due = change.ids().stream().toArray();
+    if (!Arrays.equals(due, sortedIds(change.returned()))
+        || !Arrays.equals(due, sortedIds(change.stored()))) {
+      report(WRITES, "rows are missing, repeated or foreign in %s", change);
+      return;
+    }
+    Map<Long, String> stored =
+        change.stored().stream().collect(toMap(Row::id, row -> String.valueOf(row.answer())));
+    for (Row row : change.returned()) {
+      String trail = String.valueOf(row.answer());
+      if (!trail.endsWith(Notes.entry(change.prompt(), row.id()))
+          || !stored.getOrDefault(row.id(), "").startsWith(trail)) {
+        report(WRITES, "%s is not the row that was written, in %s", row, change);
+        return;
+      }
+    }
+  }
+
+  private void checkCensus(Census census) {
+    if (census.rows() != Notes.ROWS || census.intact() != Notes.ROWS) {
+      report(WRITES, "the notes have %d rows, but a read saw %s", Notes.ROWS, census);
+    }
+  }
+
+  private void checkView(Refreshed view) {
+    checkRows(Notes.COPY, Notes.EDITED, view.rows(), WRITES);
+    if (view.rows().size() < Notes.EDITED.count()) {
+      report(WRITES, "the view had only %d rows: %s", view.rows().size(), view.read().reply());
+    }
+  }
+
+  private static long[] sortedIds(List<Row> rows) {
+    return rows.stream().mapToLong(Row::id).sorted().toArray();
   }
 
   private void checkPick(Pick pick) {

@@ -10,9 +10,9 @@ import java.util.Random;
 final class Schema {
   static final Ids SOURCE = new Ids(1, 400_000);
 
-  /** Two tables, so that a transaction can span them. */
+  /** A query over two tables, so that a transaction can span them, and over the notes. */
   static final String LEDGER =
-      "(SELECT * FROM ledger_a UNION ALL SELECT * FROM ledger_b) AS ledger";
+      "SELECT * FROM ledger_a UNION ALL SELECT * FROM ledger_b UNION ALL " + Notes.entriesOf("notes");
 
   private static final int FILES = 8;
 
@@ -30,6 +30,7 @@ final class Schema {
         CREATE TABLE ledger_a (tag text, id bigint, answer text);
         CREATE TABLE ledger_b (tag text, id bigint, answer text);
         CREATE TABLE picks (tag text, id bigint, answer text);
+        CREATE TABLE notes (id bigint, trail text, filler text);
         CREATE TABLE counter AS SELECT 0 AS n;
         CREATE ROLE askers;
         GRANT USAGE ON MODEL small TO askers;

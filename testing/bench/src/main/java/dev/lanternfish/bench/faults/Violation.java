@@ -9,6 +9,8 @@ public record Violation(Promise promise, String evidence) {
     WRITES,
     LIMIT,
     BUDGET,
+    BILLS,
+    STORED_ANSWERS,
     CLEARED_CACHE,
     JOBS,
     REVOKED,

@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.faults;
 
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.SQLException;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Ids;
@@ -84,22 +86,21 @@ record Writer(Client client) {
 
   void read() throws InterruptedException {
     Map<String, Long> rowsByTag = new HashMap<>();
-    Reply reply =
-        client.run(
-            "a read",
-            "",
-            sql -> {
-              for (var row :
-                  sql.rows("SELECT tag, count(*) FROM " + Schema.LEDGER + " GROUP BY tag")) {
-                rowsByTag.merge(
-                    Objects.requireNonNull(row.get(0)).intern(),
-                    Long.parseLong(Objects.requireNonNull(row.get(1))),
-                    Long::sum);
-              }
-            });
+    Reply reply = client.run("a read", "", sql -> rowsByTag.putAll(rowsByTag(sql, Schema.LEDGER)));
     if (reply.succeeded()) {
       client.recorder.add(new Read(reply, rowsByTag));
     }
     client.recorder.expect(reply, Reply.SUCCESS, "a read");
+  }
+
+  static Map<String, Long> rowsByTag(Sql sql, String query) throws SQLException {
+    Map<String, Long> rowsByTag = new HashMap<>();
+    for (var row : sql.rows("SELECT tag, count(*) FROM (" + query + ") AS ledger GROUP BY tag")) {
+      rowsByTag.merge(
+          Objects.requireNonNull(row.get(0)).intern(),
+          Long.parseLong(Objects.requireNonNull(row.get(1))),
+          Long::sum);
+    }
+    return rowsByTag;
   }
 }

@@ -13,11 +13,19 @@ import static dev.lanternfish.bench.faults.Violation.Promise.PROGRESS;
 import static dev.lanternfish.bench.faults.Violation.Promise.QUOTA;
 import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
+import static dev.lanternfish.bench.faults.Violation.Promise.BILLS;
+import static dev.lanternfish.bench.faults.Violation.Promise.STORED_ANSWERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.bench.faults.Event.AfterRevoke;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
 import dev.lanternfish.bench.faults.Event.Budget;
+import dev.lanternfish.bench.faults.Event.Billed;
+import dev.lanternfish.bench.faults.Event.Bought;
+import dev.lanternfish.bench.faults.Event.Census;
+import dev.lanternfish.bench.faults.Event.Recalled;
+import dev.lanternfish.bench.faults.Event.Refreshed;
+import dev.lanternfish.bench.faults.Event.Returned;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Fate;
@@ -492,6 +500,69 @@ class RulesTest {
     Map<Integer, List<Row>> changed = Map.of(1, rows(1, 2, 3));
     assertThat(broken(new Rewrite(JobShape.MERGE, PROMPT, IDS, Fate.REFUSED, 0, changed, true)))
         .containsExactly(WRITES);
+  }
+
+  @Test
+  void returnedRowsThatAreNotTheChangedOnes() {
+    Row written = new Row(1, "|a=b" + Notes.entry(PROMPT, 1));
+    Row changedAgain = new Row(1, written.answer() + "|c=d");
+    Row old = new Row(1, "|a=b");
+    Row ofAnEarlierAttempt = new Row(1, Notes.entry(PROMPT, 1));
+    assertThat(broken(returned(List.of(written), changedAgain))).isEmpty();
+    assertThat(
+            List.of(
+                returned(List.of(), written),
+                returned(List.of(written, written), written),
+                returned(List.of(old), written),
+                returned(List.of(ofAnEarlierAttempt), written),
+                returned(List.of(written), old),
+                returned(List.of(written), old, written)))
+        .allSatisfy(change -> assertThat(broken(change)).containsExactly(WRITES));
+  }
+
+  @Test
+  void aDeletedRowThatIsBackOrADamagedOne() {
+    Reply reply = success(FAULTY);
+    assertThat(broken(new Census(reply, Notes.ROWS, Notes.ROWS))).isEmpty();
+    assertThat(broken(new Census(reply, Notes.ROWS + 1, Notes.ROWS))).containsExactly(WRITES);
+    assertThat(broken(new Census(reply, Notes.ROWS, Notes.ROWS - 1))).containsExactly(WRITES);
+  }
+
+  @Test
+  void aRefreshThatMissesAChangeOrARow() {
+    Prompt prompt = Prompt.plain(Notes.EDIT);
+    Write edit = new Write(prompt, new Ids(1, 1), Fate.ACKNOWLEDGED, 0, 5);
+    ledger.put(Notes.EDIT, List.of(new Row(1, prompt.answer(1))));
+    List<Row> rows = Notes.EDITED.stream().mapToObj(id -> new Row(id, Notes.COPY.answer(id))).toList();
+    Read fresh = new Read(success(6), Map.of(Notes.EDIT, 1L));
+    assertThat(broken(edit, new Refreshed(read(4, 0), rows), new Refreshed(fresh, rows))).isEmpty();
+    assertThat(broken(edit, new Refreshed(read(6, 0), rows))).containsExactly(WRITES);
+    assertThat(broken(edit, new Refreshed(fresh, rows.subList(1, rows.size()))))
+        .containsExactly(WRITES);
+  }
+
+  @Test
+  void aBillThatLacksARequest() {
+    traffic("t", 3);
+    assertThat(broken(new Billed("t", success(CALM), 3))).isEmpty();
+    assertThat(broken(new Billed("t", success(CALM), 4))).containsExactly(BILLS);
+    assertThat(broken(new Billed("t", success(FAULTY), 4))).isEmpty();
+    assertThat(broken(new Billed("t", success(FAULTY), 2))).containsExactly(BILLS);
+    assertThat(broken(new Billed("t", success(FAULTY), 2), OUTAGE)).isEmpty();
+  }
+
+  @Test
+  void aPaidAnswerThatIsGone() {
+    Bought bought = new Bought(PROMPT, IDS, success(FAULTY));
+    Recalled partly = new Recalled(bought, rows(1, 2));
+    assertThat(broken(new Recalled(bought, rows(1, 2, 3)))).isEmpty();
+    assertThat(broken(partly, OUTAGE)).isEmpty();
+    assertThat(broken(partly, new Outage(FAULTY - 1, FAULTY + 9))).containsExactly(STORED_ANSWERS);
+    assertThat(broken(partly, new Outage(FAULTY + 5, FAULTY + 9))).containsExactly(STORED_ANSWERS);
+  }
+
+  private static Returned returned(List<Row> returned, Row... stored) {
+    return new Returned(PROMPT, new Ids(1, 1), returned, List.of(stored));
   }
 
   private static Rewrite merged(long reported, Map<Integer, List<Row>> rows, boolean keptLateRow) {

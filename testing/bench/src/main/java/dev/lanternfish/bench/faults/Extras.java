@@ -1,0 +1,74 @@
+package dev.lanternfish.bench.faults;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The clients that a full run has beyond those of the short one.
+ *
+ * @param repeated each is a client of its own while the faults last
+ * @param inCalm each is taken once after the recovery, side by side
+ */
+record Extras(Client.Work setUp, List<Repeated> repeated, List<Load.Step> inCalm) {
+  static final Extras NONE = new Extras(_ -> {}, List.of(), List.of());
+
+  private static final int BILLS_IN_CALM = 20;
+
+  record Repeated(Duration pause, Load.Step step) {}
+
+  static Extras full(int quota) {
+    Duration brief = Duration.ofMillis(500);
+    Duration longer = Duration.ofSeconds(4);
+    Repeated editing =
+        new Repeated(
+            Duration.ofSeconds(1),
+            client -> new Editor(client).edit(client.oneOf(Editor.Kind.values())));
+    return new Extras(
+        Notes::fill,
+        List.of(
+            editing,
+            editing,
+            new Repeated(longer, client -> new Editor(client).editInJob()),
+            new Repeated(Duration.ofSeconds(10), client -> new Editor(client).tidy()),
+            new Repeated(Duration.ofSeconds(2), client -> new Editor(client).count()),
+            new Repeated(
+                brief,
+                client -> new Refresher(client).refresh(client.oneOf(Refresher.Kind.values()))),
+            new Repeated(longer, client -> new Picker(client, quota).pickInJob()),
+            new Repeated(brief, client -> new Accountant(client).buy())),
+        List.of(
+            Extras::changeNotes,
+            client -> new Picker(client, quota).pickInJob(),
+            Extras::checkBooks));
+  }
+
+  Extras withSlowClient(Load.Step step) {
+    List<Repeated> moreRepeated = new ArrayList<>(repeated);
+    moreRepeated.add(new Repeated(Duration.ofSeconds(15), step));
+    List<Load.Step> moreInCalm = new ArrayList<>(inCalm);
+    moreInCalm.add(step);
+    return new Extras(setUp, moreRepeated, moreInCalm);
+  }
+
+  /** One after another, since a conflict would be a fair reason to fail. */
+  private static void changeNotes(Client client) throws InterruptedException {
+    Editor editor = new Editor(client);
+    editor.tidy();
+    for (Editor.Kind kind : Editor.Kind.values()) {
+      editor.edit(kind);
+      new Refresher(client).refresh(Refresher.Kind.STATEMENT);
+    }
+    editor.editInJob();
+    new Refresher(client).refresh(Refresher.Kind.JOB);
+    editor.count();
+  }
+
+  private static void checkBooks(Client client) throws InterruptedException {
+    Accountant accountant = new Accountant(client);
+    accountant.recall();
+    for (int i = 0; i < BILLS_IN_CALM; i++) {
+      accountant.buy();
+    }
+  }
+}
