@@ -20,11 +20,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +40,8 @@ class DurableJobsTest {
 
   /** Two workers, and the default sub-batch. */
   private static final int SLACK = 2 * 16;
+
+  private static final Pattern PIECE_WITH_ANSWERS = Pattern.compile("\"answers\":[1-9]");
 
   private static final String SELECT = "SELECT id, $ask AS answer FROM ";
   private static final String CREATE = "CREATE TABLE $job AS " + SELECT;
@@ -125,18 +127,13 @@ class DurableJobsTest {
 
   /** Stalls the gateway once each job has had a piece with answers recorded. */
   private void stallPartWay(Set<String> jobs) throws Exception {
-    Map<String, Set<String>> before = new HashMap<>();
     Set<String> waiting = new HashSet<>(jobs);
     Rig.eventually()
         .until(
             () -> {
               for (String job : List.copyOf(waiting)) {
-                if (traffic(job).arrivals > 0) {
-                  Set<String> now = linkedSegments(job);
-                  if (!before.computeIfAbsent(job, _ -> now).containsAll(now)
-                      || traffic(job).answered >= ROWS) {
-                    waiting.remove(job);
-                  }
+                if (traffic(job).answered >= ROWS || hasRecordedAnswers(job)) {
+                  waiting.remove(job);
                 }
               }
               return waiting.isEmpty();
@@ -144,25 +141,18 @@ class DurableJobsTest {
     cluster.gateway().configure(Map.of("stalled", true));
   }
 
-  private Set<String> linkedSegments(String job) throws Exception {
+  private boolean hasRecordedAnswers(String job) throws Exception {
     String id =
         sql.rows("SELECT query_id FROM system.jobs WHERE name = '" + job + "'")
             .getFirst()
             .getFirst();
-    Set<String> segments = new HashSet<>();
     try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"))) {
       String links = new Catalog(store).snapshot().get("job-pieces/" + job, Map.class).toString();
-      for (ObjectStore.Listed file : store.list("jobs/" + id + "/pieces-")) {
-        if (links.contains(file.key())
-            && store
-                .get(file.key())
-                .filter(json -> new String(json, UTF_8).contains("units"))
-                .isPresent()) {
-          segments.add(file.key());
-        }
-      }
+      return store.list("jobs/" + id + "/pieces-").stream()
+          .filter(file -> links.contains(file.key()))
+          .flatMap(file -> store.get(file.key()).stream())
+          .anyMatch(json -> PIECE_WITH_ANSWERS.matcher(new String(json, UTF_8)).find());
     }
-    return segments;
   }
 
   private void assertCommitted(String job, int rows) throws SQLException {
@@ -199,13 +189,10 @@ class DurableJobsTest {
 
     for (String job : PLANS.keySet()) {
       assertCommitted(job, ROWS);
-      // A job that started over would look up every answer that it had paid for.
-      assertThat(
-              (long)
-                  sql.number(
-                      "SELECT shared_calls + cache_hits FROM system.jobs WHERE name = '"
-                          + job
-                          + "'"))
+      // A job that started over would look up or buy again every answer that it had paid for.
+      String lookedUp = "SELECT shared_calls + cache_hits FROM system.jobs WHERE name = '%s'";
+      long boughtAgain = traffic(job).answered - ROWS;
+      assertThat((long) sql.number(lookedUp.formatted(job)) + boughtAgain)
           .as(job)
           .isLessThan(paid.get(job));
       assertThat(traffic(job).answered).as(job).isLessThan(ROWS * 11L / 10);
