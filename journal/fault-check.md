@@ -46,6 +46,19 @@ fail, and 0.5% of requests get a 500. Afterwards every kind of statement must en
 | Revoked | After `REVOKE`, `NOLOGIN` or `DROP USER`, no request of the user's job or statement arrives over 7 s later: 5 s to stop, and 2 s as after any end. Their next statement fails, and so does the `COMMIT` of their open `REPEATABLE READ` transaction. |
 | Progress | No error is internal. Within 60 s all nodes are back, and within 60 s more a job gets 75% of the quota. |
 
+A full run has eight more clients, which `PromisesTest` leaves out. Five work on a table of 100,000 rows in files of over 1 MB, so that
+changes write position deletes: by `UPDATE`, `MERGE`, `DELETE` with `INSERT`, and jobs, beside `OPTIMIZE` and `VACUUM`. Each change appends its tag and its answer
+to a text in its rows. Split again, those texts are a part of the ledger, so the rules for writes judge them with no new code.
+
+| feature | the record must show |
+|---|---|
+| `RETURNING` | It gives exactly the changed ids. Each text ends with this change, and begins the text that a later read finds. |
+| Position deletes, the data cache | Every read of the whole table finds each row once, with a value that follows from its id. |
+| A materialized view | A refresh and a read of the view together are a read of the table, and obey the rules for reads. Each row has its own answer. |
+| A job with a model predicate and a LIMIT | As for any insert under a LIMIT. |
+| Bills | `system.queries` shows no fewer calls than arrived, unless a node failed meanwhile. After the recovery it shows exactly as many. |
+| Stored answers | After all faults, `model_cache = 'only'` finds every answer of a query, unless a fault of a node began during it or within 3 s after. That includes answers bought while a worker was away. |
+
 `RulesTest` plants a breach of each rule in a record. Other tests cover what the record cannot show: `MemoryTest` a stalled gateway,
 `CancelTest` the abort of open requests, `CrowdTest` and `LargeArgumentsTest` one statement's harm to others, `DamageTest` damaged
 files, and [the simulation](control-plane-simulation.md) rare orders of events.

@@ -34,7 +34,8 @@ record BillRules(History history) {
     return history.all(Billed.class).stream()
         .filter(
             bill ->
-                outages().noneMatch(each -> each.overlaps(bill.reply().began(), bill.reply().ended())));
+                outages()
+                    .noneMatch(each -> each.overlaps(bill.reply().began(), bill.reply().ended())));
   }
 
   /** Answers that were bought while a node was away count, unless one left just then. */

@@ -43,7 +43,8 @@ record Editor(Client client) {
                 case MERGE -> returned.addAll(rows(sql, merge(prompt, ids)));
                 case DELETE_AND_INSERT -> {
                   sql.run("BEGIN");
-                  List<Row> old = rows(sql, "DELETE FROM notes WHERE " + ids.condition() + RETURNING);
+                  List<Row> old =
+                      rows(sql, "DELETE FROM notes WHERE " + ids.condition() + RETURNING);
                   returned.addAll(rows(sql, insert(prompt, old) + RETURNING));
                   askedToCommit.set(true);
                   sql.run("COMMIT");
@@ -89,7 +90,10 @@ record Editor(Client client) {
         client.run(
             "a census",
             "",
-            sql -> sql.rows(query).getFirst().forEach(n -> counts.add(Long.valueOf(String.valueOf(n)))));
+            sql ->
+                sql.rows(query)
+                    .getFirst()
+                    .forEach(n -> counts.add(Long.valueOf(String.valueOf(n)))));
     if (reply.succeeded()) {
       client.recorder.add(new Census(reply, counts.getFirst(), counts.getLast()));
     }
@@ -120,7 +124,9 @@ record Editor(Client client) {
             Notes.entry(prompt),
             Notes.FILLER,
             old.stream()
-                .map(row -> "(%d, %s)".formatted(row.id(), Sql.literal(String.valueOf(row.answer()))))
+                .map(
+                    row ->
+                        "(%d, %s)".formatted(row.id(), Sql.literal(String.valueOf(row.answer()))))
                 .collect(Collectors.joining(", ")));
   }
 

@@ -80,8 +80,7 @@ public final class FaultCheck {
     return new Report(history, limits);
   }
 
-  private History record(Faults faults, Extras extras)
-      throws IOException, InterruptedException {
+  private History record(Faults faults, Extras extras) throws IOException, InterruptedException {
     try (client) {
       require(client.run("set-up", "", sql -> Schema.create(sql, gateway.url(), limits)));
       require(client.run("set-up", "", extras.setUp()));
@@ -199,7 +198,8 @@ public final class FaultCheck {
             "",
             sql -> {
               counter.set((long) sql.number("SELECT sum(n) FROM counter"));
-              for (var row : sql.rows("SELECT id, answer, tag FROM (" + Schema.LEDGER + ") AS ledger")) {
+              for (var row :
+                  sql.rows("SELECT id, answer, tag FROM (" + Schema.LEDGER + ") AS ledger")) {
                 ledger
                     .computeIfAbsent(Objects.requireNonNull(row.get(2)), _ -> new ArrayList<>())
                     .add(Row.of(row));

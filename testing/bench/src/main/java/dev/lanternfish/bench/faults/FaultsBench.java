@@ -124,7 +124,8 @@ public final class FaultsBench implements Callable<Integer> {
         new FakeModelClient(gateway),
         new Limits(workers, quota, http),
         seed,
-        new RemoteFaults(Duration.ofSeconds(seconds), faultTimes), Extras.full(quota));
+        new RemoteFaults(Duration.ofSeconds(seconds), faultTimes),
+        Extras.full(quota));
   }
 
   private Report checkLocal() throws IOException, InterruptedException {
@@ -163,7 +164,8 @@ public final class FaultsBench implements Callable<Integer> {
             new LocalFaults(new Testbed(cluster, model, lan, store), chosenFaults(), seed),
             lan == null
                 ? Extras.full(quota)
-                : Extras.full(quota).withSlowClient(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
+                : Extras.full(quota)
+                    .withSlowClient(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
       } finally {
         saveLogs(cluster);
       }

@@ -29,7 +29,8 @@ record JobRunner(Client client) {
   }
 
   /** A job that wants the whole quota. */
-  void run(FakeModelClient gateway, Kind kind, JobShape shape, long rows) throws InterruptedException {
+  void run(FakeModelClient gateway, Kind kind, JobShape shape, long rows)
+      throws InterruptedException {
     Recorder recorder = client.recorder;
     String name = recorder.newTag("job");
     Prompt prompt = new Prompt(name, Prompt.Function.COMPLETE, client.random.nextBoolean());

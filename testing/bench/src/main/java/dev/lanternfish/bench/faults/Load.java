@@ -37,7 +37,8 @@ final class Load implements AutoCloseable {
         brief,
         client ->
             new JobRunner(client)
-                .run(gateway,
+                .run(
+                    gateway,
                     client.oneOf(JobRunner.Kind.values()),
                     client.oneOf(JobShape.values()),
                     jobRows));

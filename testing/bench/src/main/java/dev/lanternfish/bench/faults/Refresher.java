@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Refreshes the view of {@link Notes}. A refresh and a read of the view are a read of the table. */
+/**
+ * Refreshes the view of {@link Notes}. A refresh and a read of the view are a read of the table.
+ */
 record Refresher(Client client) {
   private static final String REFRESH = "REFRESH MATERIALIZED VIEW notes_copy";
 

@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.lanternfish.bench.faults.Event.Refreshed;
-import dev.lanternfish.bench.faults.Event.Returned;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
 import dev.lanternfish.bench.faults.Event.Budget;
 import dev.lanternfish.bench.faults.Event.End;
@@ -15,6 +13,8 @@ import dev.lanternfish.bench.faults.Event.JobRan;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Refreshed;
+import dev.lanternfish.bench.faults.Event.Returned;
 import dev.lanternfish.bench.faults.Event.Revoked;
 import dev.lanternfish.bench.faults.Event.Vanished;
 import dev.lanternfish.bench.faults.Event.Write;
@@ -120,7 +120,9 @@ public final class Report {
             .formatted(
                 history.all(Returned.class).size(),
                 history.all(Refreshed.class).size(),
-                history.all(Pick.class).stream().filter(pick -> pick.kind() == Picker.Kind.JOB).count(),
+                history.all(Pick.class).stream()
+                    .filter(pick -> pick.kind() == Picker.Kind.JOB)
+                    .count(),
                 bills.judgedBills().count(),
                 bills.judgedRecalls().count()));
     violations.stream().collect(groupingBy(Violation::promise)).values().stream()

@@ -11,16 +11,12 @@ import static dev.lanternfish.bench.faults.Violation.Promise.REVOKED;
 import static dev.lanternfish.bench.faults.Violation.Promise.WRITES;
 import static java.util.stream.Collectors.toMap;
 
-import dev.lanternfish.bench.faults.Event.Refreshed;
-import dev.lanternfish.bench.faults.Event.Returned;
-import dev.lanternfish.bench.faults.Event.Census;
-import dev.lanternfish.bench.faults.Event.Recalled;
-import dev.lanternfish.bench.faults.Event.Bought;
-import dev.lanternfish.bench.faults.Event.Billed;
-import java.util.stream.Stream;
 import dev.lanternfish.bench.faults.Event.AfterRevoke;
 import dev.lanternfish.bench.faults.Event.AskedAgain;
+import dev.lanternfish.bench.faults.Event.Billed;
+import dev.lanternfish.bench.faults.Event.Bought;
 import dev.lanternfish.bench.faults.Event.Budget;
+import dev.lanternfish.bench.faults.Event.Census;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Failure;
 import dev.lanternfish.bench.faults.Event.Fate;
@@ -34,7 +30,10 @@ import dev.lanternfish.bench.faults.Event.Outage;
 import dev.lanternfish.bench.faults.Event.Pick;
 import dev.lanternfish.bench.faults.Event.Query;
 import dev.lanternfish.bench.faults.Event.Read;
+import dev.lanternfish.bench.faults.Event.Recalled;
+import dev.lanternfish.bench.faults.Event.Refreshed;
 import dev.lanternfish.bench.faults.Event.Reply;
+import dev.lanternfish.bench.faults.Event.Returned;
 import dev.lanternfish.bench.faults.Event.Revoked;
 import dev.lanternfish.bench.faults.Event.Rewrite;
 import dev.lanternfish.bench.faults.Event.Row;
@@ -50,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Compares a record with the promises. It looks at nothing else. */
 final class Rules {

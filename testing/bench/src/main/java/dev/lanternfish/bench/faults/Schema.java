@@ -12,7 +12,8 @@ final class Schema {
 
   /** A query over two tables, so that a transaction can span them, and over the notes. */
   static final String LEDGER =
-      "SELECT * FROM ledger_a UNION ALL SELECT * FROM ledger_b UNION ALL " + Notes.entriesOf("notes");
+      "SELECT * FROM ledger_a UNION ALL SELECT * FROM ledger_b UNION ALL "
+          + Notes.entriesOf("notes");
 
   private static final int FILES = 8;
 

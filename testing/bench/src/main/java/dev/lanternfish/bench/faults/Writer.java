@@ -1,7 +1,5 @@
 package dev.lanternfish.bench.faults;
 
-import dev.lanternfish.cli.demo.Sql;
-import java.sql.SQLException;
 import dev.lanternfish.bench.faults.Event.End;
 import dev.lanternfish.bench.faults.Event.Fate;
 import dev.lanternfish.bench.faults.Event.Ids;
@@ -9,6 +7,8 @@ import dev.lanternfish.bench.faults.Event.Increment;
 import dev.lanternfish.bench.faults.Event.Read;
 import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Write;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
