@@ -54,7 +54,8 @@ public final class Functions {
 
   private static Iterator<? extends List<?>> rows(Resolved resolved, Row arguments) {
     for (int i = 0; resolved.signature().strict() && i < arguments.count(); i++) {
-      if (arguments.nullable(i) == null) {
+      boolean[] nulls = arguments.batch().argument(i).nulls();
+      if (nulls != null && nulls[arguments.position()]) {
         return Collections.emptyIterator();
       }
     }

@@ -1,9 +1,12 @@
 package dev.lanternfish.expr.function;
 
 import dev.lanternfish.core.StatementContext;
+import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.vector.LongVector;
 import dev.lanternfish.expr.vector.Vector;
+import io.trino.spi.block.BlockBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,28 @@ public interface Kernel extends Implementation {
 
   static Kernel byRow(RowFunction function) {
     return function::applyToAll;
+  }
+
+  /**
+   * A function that reads its first few arguments with {@link Row#utf8}, and may give a text result
+   * as a Slice.
+   */
+  static Kernel onUtf8(int arguments, RowFunction function) {
+    return given -> {
+      Vector[] flat = given.arguments().toArray(Vector[]::new);
+      for (int i = 0; i < arguments; i++) {
+        flat[i] = Vector.of(flat[i].type(), flat[i].toBlock());
+      }
+      Batch batch = given.withArguments(flat);
+      if (batch.type().layout() != Layout.BYTES) {
+        return function.applyToAll(batch);
+      }
+      BlockBuilder out = batch.type().blockType().createBlockBuilder(null, batch.size());
+      for (int row = 0; row < batch.size(); row++) {
+        Values.write(batch.type(), out, function.apply(new Row(batch, row)));
+      }
+      return Vector.of(batch.type(), out.build());
+    };
   }
 
   /**

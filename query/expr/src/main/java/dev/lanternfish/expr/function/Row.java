@@ -6,6 +6,7 @@ import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.Zones;
+import io.airlift.slice.Slice;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.List;
@@ -85,6 +86,11 @@ public final class Row {
 
   public String text(int index) {
     return (String) value(index);
+  }
+
+  /** A text as it is stored, for a set-returning function or under {@link Kernel#onUtf8}. */
+  public Slice utf8(int index) {
+    return batch.argument(index).bytes().slice(position);
   }
 
   /** An optional argument. */

@@ -1,28 +1,34 @@
 package dev.lanternfish.expr.library;
 
-import com.google.common.primitives.Ints;
-import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.function.SetFunction;
 import dev.lanternfish.expr.value.Errors;
-import dev.lanternfish.expr.value.JsonCursor;
+import dev.lanternfish.expr.value.JsonSearch;
 import dev.lanternfish.expr.value.JsonText;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
+import dev.lanternfish.expr.vector.ByteRanges;
+import dev.lanternfish.expr.vector.ConstantVector;
+import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,40 +40,42 @@ final class JsonReading {
   static void declare(Library library) {
     for (String type : List.of("json", "jsonb")) {
       boolean unique = type.equals("jsonb");
-      Map<String, Function<Row, @Nullable String>> lookups =
+      Map<String, Function<Row, @Nullable Slice>> lookups =
           Map.of(
-              "->(J, text)",
-              row -> member(row.text(0), row.text(1), unique),
+              "->(J, text)", row -> JsonSearch.member(row.utf8(0), row.utf8(1), unique),
               // A jsonb scalar counts as an array of one.
               "->(J, int4)",
-              row ->
-                  element(
-                      type.equals("jsonb") && !JsonText.isContainer(row.text(0))
-                          ? "[" + row.text(0) + "]"
-                          : row.text(0),
-                      row.integer(1)),
-              "#>(J, text[])",
-              row -> follow(row.text(0), row.array(1), unique),
+                  row ->
+                      JsonSearch.element(
+                          unique && !JsonSearch.shape(row.utf8(0)).isContainer()
+                              ? List.of(row.utf8(0))
+                              : JsonSearch.elements(row.utf8(0)),
+                          row.integer(1)),
+              "#>(J, text[])", row -> JsonSearch.follow(row.utf8(0), row.array(1), unique),
               "J_extract_path(J, text...)",
-              row ->
-                  follow(
-                      row.text(0),
-                      IntStream.range(1, row.count()).mapToObj(row::text).toList(),
-                      unique));
+                  row ->
+                      JsonSearch.follow(
+                          row.utf8(0),
+                          IntStream.range(1, row.count()).mapToObj(row::text).toList(),
+                          unique));
       lookups.forEach(
           (call, lookup) -> {
-            library.add((call + " J").replace("J", type), lookup::apply);
+            int texts = call.endsWith("text)") ? 2 : 1;
+            library.addKernel(
+                (call + " J").replace("J", type), Kernel.onUtf8(texts, lookup::apply));
             String asText =
                 call.replace(">(", ">>(").replace("path(", "path_text(").replace("J", type);
-            library.add(
+            library.addKernel(
                 asText + " text",
-                row -> lookup.apply(row) instanceof String json ? JsonText.unquote(json) : null);
+                Kernel.onUtf8(
+                    texts,
+                    row ->
+                        lookup.apply(row) instanceof Slice json ? JsonSearch.unquote(json) : null));
           });
       BiConsumer<String, SetFunction> addSet =
           (declaration, function) -> library.addSet(declaration.replace("J", type), function);
-      addSet.accept(
-          "J_array_elements(J) value:J", row -> parts(row, Shape.ARRAY).stream().map(Part::json));
-      addSet.accept("J_array_elements_text(J) value:text", row -> texts(parts(row, Shape.ARRAY)));
+      addSet.accept("J_array_elements(J) value:J", row -> elements(row).stream());
+      addSet.accept("J_array_elements_text(J) value:text", row -> texts(elements(row)));
       addSet.accept(
           "J_object_keys(J) text", row -> parts(row, Shape.OBJECT).stream().map(Part::key));
       addSet.accept(
@@ -85,24 +93,34 @@ final class JsonReading {
           "J_typeof(J) text".replace("J", type),
           row -> JsonText.shape(row.text(0)).name().toLowerCase(Locale.ROOT));
     }
-    library.add("@>(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
-    library.add("<@(jsonb, jsonb) bool", row -> contains(row.text(1), row.text(0)));
-    library.add("?(jsonb, text) bool", row -> keys(row.text(0)).contains(row.text(1)));
+    Kernel contains = Kernel.onUtf8(2, row -> JsonSearch.contains(row.utf8(0), row.utf8(1)));
+    library.addKernel("@>(jsonb, jsonb) bool", contains);
+    library.addKernel(
+        "<@(jsonb, jsonb) bool",
+        Kernel.onUtf8(2, row -> JsonSearch.contains(row.utf8(1), row.utf8(0))));
+    library.addKernel(
+        "?(jsonb, text) bool",
+        Kernel.onUtf8(2, row -> JsonSearch.anyKey(row.utf8(0), row.utf8(1)::equals)));
     for (String type : List.of("text", "json", "jsonb")) {
       library.add("is json(" + type + ", text) bool", row -> isJson(row.text(0), row.text(1)));
     }
-    library.add("?|(jsonb, text[]) bool", row -> hasKeys(row, true));
-    library.add("?&(jsonb, text[]) bool", row -> hasKeys(row, false));
+    library.addKernel("?|(jsonb, text[]) bool", batch -> hasKeys(batch, true));
+    library.addKernel("?&(jsonb, text[]) bool", batch -> hasKeys(batch, false));
     Map.of("jsonb_exists", "?", "jsonb_exists_any", "?|", "jsonb_exists_all", "?&")
         .forEach(library::alias);
-    library.add("jsonb_contains(jsonb, jsonb) bool", row -> contains(row.text(0), row.text(1)));
+    library.addKernel("jsonb_contains(jsonb, jsonb) bool", contains);
   }
 
   /** A stream with no steps is much cheaper to read one value at a time. */
-  private static Stream<@Nullable String> texts(List<Part> parts) {
-    List<@Nullable String> texts = new ArrayList<>(parts.size());
-    parts.forEach(part -> texts.add(JsonText.unquote(part.json())));
+  private static Stream<@Nullable Slice> texts(List<Slice> elements) {
+    List<@Nullable Slice> texts = new ArrayList<>(elements.size());
+    elements.forEach(element -> texts.add(JsonSearch.unquote(element)));
     return texts.stream();
+  }
+
+  private static List<Slice> elements(Row row) {
+    checkShape(JsonSearch.shape(row.utf8(0)), Shape.ARRAY);
+    return JsonSearch.elements(row.utf8(0));
   }
 
   private static boolean isJson(String text, String wanted) {
@@ -121,7 +139,8 @@ final class JsonReading {
     if (JsonText.shape(row.text(0)) != Shape.OBJECT) {
       throw Errors.invalidParameter("the JSON value is not an object");
     }
-    String json = member(row.text(0), row.text(1), false);
+    Slice member = JsonSearch.member(Values.encode(row.text(0)), Values.encode(row.text(1)), false);
+    String json = member == null ? null : member.toStringUtf8();
     if (json == null || JsonText.shape(json) == Shape.NULL) {
       return null;
     }
@@ -142,104 +161,45 @@ final class JsonReading {
   }
 
   private static List<Part> parts(Row row, Shape wanted) {
-    if (JsonText.shape(row.text(0)) != wanted) {
-      throw Errors.invalidParameter(
-          "the JSON value is not an " + wanted.name().toLowerCase(Locale.ROOT));
-    }
+    checkShape(JsonText.shape(row.text(0)), wanted);
     return JsonText.parts(row.text(0));
   }
 
-  /** Of equal keys the last counts, so only where keys are unique does the first end the search. */
-  private static @Nullable String member(String json, String key, boolean unique) {
-    String last = null;
-    if (JsonText.shape(json) == Shape.OBJECT) {
-      for (JsonCursor part = new JsonCursor(json); (last == null || !unique) && part.next(); ) {
-        last = part.hasKey(key) ? part.value() : last;
+  private static void checkShape(Shape shape, Shape wanted) {
+    if (shape != wanted) {
+      throw Errors.invalidParameter(
+          "the JSON value is not an " + wanted.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  /** Whether each value has any of its row's keys, or else all of them. */
+  private static Vector hasKeys(Kernel.Batch batch, boolean any) {
+    ByteRanges values = batch.argument(0).bytes();
+    long[] result = new long[batch.size()];
+    Set<Slice> wanted = Set.of();
+    for (int row = 0; row < result.length; row++) {
+      if (row == 0 || !(batch.argument(1) instanceof ConstantVector)) {
+        wanted =
+            new Row(batch, row)
+                .array(1).stream()
+                    .filter(Objects::nonNull)
+                    .map(Values::encode)
+                    .collect(Collectors.toSet());
       }
+      result[row] =
+          (any
+                  ? JsonSearch.anyKey(values.slice(row), wanted::contains)
+                  : hasAll(values.slice(row), wanted))
+              ? 1
+              : 0;
     }
-    return last;
+    return batch.result(result);
   }
 
-  /** A negative index counts from the end. */
-  private static @Nullable String element(String json, int index) {
-    List<Part> elements = JsonText.shape(json) == Shape.ARRAY ? JsonText.parts(json) : List.of();
-    int position = index < 0 ? index + elements.size() : index;
-    return position >= 0 && position < elements.size() ? elements.get(position).json() : null;
-  }
-
-  private static @Nullable String follow(String json, List<?> path, boolean unique) {
-    String current = json.strip();
-    for (Object step : path) {
-      if (current == null || !(step instanceof String key)) {
-        return null;
-      }
-      Integer index = JsonText.shape(current) == Shape.ARRAY ? Ints.tryParse(key) : null;
-      current = index == null ? member(current, key, unique) : element(current, index);
-    }
-    return current;
-  }
-
-  /** Whether it has any of the keys, or else all of them. */
-  private static boolean hasKeys(Row row, boolean any) {
-    Set<String> keys = keys(row.text(0));
-    for (Object key : row.array(1)) {
-      if (key != null && keys.contains(key) == any) {
-        return any;
-      }
-    }
-    return !any;
-  }
-
-  /** An object's keys, an array's strings, or a string itself. */
-  private static Set<String> keys(String json) {
-    Shape shape = JsonText.shape(json);
-    Set<String> keys = new HashSet<>();
-    for (JsonCursor part = new JsonCursor(shape == Shape.STRING ? "[" + json + "]" : json);
-        part.next(); ) {
-      Effort.spend(2 * Effort.OBJECT_BYTES);
-      if (shape == Shape.OBJECT) {
-        keys.add(part.key());
-      } else if (part.isString()) {
-        keys.add(part.string());
-      }
-    }
-    return keys;
-  }
-
-  /** Only at the top does an array contain a bare scalar. */
-  private static boolean contains(String outer, String inner) {
-    boolean scalar = !JsonText.isContainer(inner);
-    return containsAlike(
-        outer, scalar && JsonText.shape(outer) == Shape.ARRAY ? "[" + inner + "]" : inner);
-  }
-
-  private static boolean containsAlike(String outer, String inner) {
-    Shape shape = JsonText.shape(outer);
-    if (shape != JsonText.shape(inner)) {
-      return false;
-    }
-    if (shape != Shape.OBJECT && shape != Shape.ARRAY) {
-      // Only a number has two spellings in a jsonb, and only with a point.
-      boolean respelled = shape == Shape.NUMBER && (outer.contains(".") || inner.contains("."));
-      return respelled ? JsonText.compare(outer, inner) == 0 : outer.equals(inner);
-    }
-    for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) {
-      if (!hasPart(outer, wanted.key(), wanted.value())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean hasPart(String outer, String key, String value) {
-    for (JsonCursor part = new JsonCursor(outer); part.next(); ) {
-      if (part.hasKey(key)) {
-        boolean found = containsAlike(part.value(), value);
-        if (found || !key.isEmpty()) {
-          return found;
-        }
-      }
-    }
-    return false;
+  private static boolean hasAll(Slice jsonb, Set<Slice> wanted) {
+    Set<Slice> found = new HashSet<>();
+    return wanted.isEmpty()
+        || JsonSearch.anyKey(
+            jsonb, key -> wanted.contains(key) && found.add(key) && found.size() == wanted.size());
   }
 }

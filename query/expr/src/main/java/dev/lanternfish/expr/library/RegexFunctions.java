@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.Effort;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
+import dev.lanternfish.expr.function.RowFunction;
 import dev.lanternfish.expr.regex.MeteredText;
 import dev.lanternfish.expr.regex.Regex;
 import dev.lanternfish.expr.value.Errors;
@@ -15,6 +17,10 @@ import dev.lanternfish.expr.value.Texts;
 import dev.lanternfish.expr.vector.ByteRanges;
 import dev.lanternfish.expr.vector.ConstantVector;
 import dev.lanternfish.expr.vector.Vector;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.Slice;
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.SliceUtf8;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -44,43 +50,61 @@ final class RegexFunctions {
         Quantifiers.declare(library, operator, type + ", text[]", _ -> test);
       }
     }
-    library.add("regexp_like(text, text, text?) bool", row -> once(row, 2).isFoundIn(row.text(0)));
-    library.add(
+    add(library, "regexp_like(text, text, text?) bool", row -> once(row, 2).isFoundIn(row.utf8(0)));
+    add(
+        library,
         "substring(text, text) text",
         row ->
             Regex.of(row.text(1), "")
-                .matches(row.text(0), 0)
+                .matches(row.utf8(0), 0)
                 .findFirst()
-                .map(match -> caught(row.text(0), match).getFirst())
+                .map(match -> caught(row.utf8(0), match).getFirst())
                 .orElse(null));
-    library.add(
+    add(
+        library,
         "regexp_match(text, text, text?) text[]",
         row ->
             once(row, 2)
-                .matches(row.text(0), 0)
+                .matches(row.utf8(0), 0)
                 .findFirst()
-                .map(match -> caught(row.text(0), match))
+                .map(match -> caught(row.utf8(0), match))
                 .orElse(null));
     library.addSet(
         "regexp_matches(text, text, text?) text[]",
-        row -> wanted(row, row.text(2, "")).map(match -> caught(row.text(0), match)));
-    library.add(
+        row -> wanted(row, row.text(2, "")).map(match -> caught(row.utf8(0), match)));
+    add(
+        library,
         "regexp_replace(text, text, text, text?) text",
         row -> replace(row, wanted(row, row.text(3, ""))));
-    library.add(
-        "regexp_replace(text, text, text, int4, int4?, text?) text", RegexFunctions::replaceNth);
-    library.add("regexp_split_to_array(text, text, text?) text[]", row -> split(row).toList());
+    add(
+        library,
+        "regexp_replace(text, text, text, int4, int4?, text?) text",
+        RegexFunctions::replaceNth);
+    add(library, "regexp_split_to_array(text, text, text?) text[]", row -> split(row).toList());
     library.addSet("regexp_split_to_table(text, text, text?) text", RegexFunctions::split);
-    library.add(
-        "regexp_count(text, text, int4?, text?) int4", row -> from(once(row, 3), row, 2).count());
-    library.add(
+    add(
+        library,
+        "regexp_count(text, text, int4?, text?) int4",
+        row -> from(once(row, 3), row, 2).count());
+    add(
+        library,
         "regexp_substr(text, text, int4?, int4?, text?, int4?) text",
         row -> nth(row, 4).map(match -> part(row, match)).orElse(null));
-    library.add(
-        "regexp_instr(text, text, int4?, int4?, int4?, text?) int4", RegexFunctions::position);
+    add(
+        library,
+        "regexp_instr(text, text, int4?, int4?, int4?, text?) int4",
+        RegexFunctions::position);
     library.add(
         "similar_to_escape(text, text?) text",
         row -> fromSimilar(Like.withBackslash(row.text(0), row.text(1, "\\"))));
+  }
+
+  private static void add(Library library, String declaration, RowFunction function) {
+    library.addKernel(declaration, Kernel.onUtf8(1, function));
+  }
+
+  private static Slice matched(Slice text, Regex.Match match) {
+    return text.slice(match.start(), match.end() - match.start());
   }
 
   private static Vector match(Kernel.Batch batch, String flags, boolean negated) {
@@ -107,16 +131,16 @@ final class RegexFunctions {
 
   private static Stream<Regex.Match> wanted(Row row, String flags) {
     return Regex.of(row.text(1), flags)
-        .matches(row.text(0), 0)
+        .matches(row.utf8(0), 0)
         .limit(flags.contains("g") ? Long.MAX_VALUE : 1);
   }
 
   private static Stream<Regex.Match> from(Regex regex, Row row, int startIndex) {
     long skipped = positive(row, startIndex) - 1;
-    String text = row.text(0);
-    return skipped > Texts.length(text)
+    Slice text = row.utf8(0);
+    return skipped > SliceUtf8.countCodePoints(text)
         ? Stream.empty()
-        : regex.matches(text, text.offsetByCodePoints(0, (int) skipped));
+        : regex.matches(text, SliceUtf8.substring(text, 0, (int) skipped).length());
   }
 
   private static Optional<Regex.Match> nth(Row row, int flagsIndex) {
@@ -130,9 +154,9 @@ final class RegexFunctions {
       throw Errors.invalidParameter("the number of a group must not be negative");
     }
     if (group == 0) {
-      return row.text(0).substring(match.start(), match.end());
+      return matched(row.utf8(0), match).toStringUtf8();
     }
-    List<@Nullable String> groups = caught(row.text(0), match);
+    List<@Nullable String> groups = caught(row.utf8(0), match);
     return group <= groups.size() ? groups.get(group - 1) : null;
   }
 
@@ -142,7 +166,10 @@ final class RegexFunctions {
       throw Errors.invalidParameter("the end option must be 0 or 1");
     }
     return nth(row, 5)
-        .map(match -> row.text(0).codePointCount(0, edge == 0 ? match.start() : match.end()) + 1)
+        .map(
+            match ->
+                SliceUtf8.countCodePoints(row.utf8(0), 0, edge == 0 ? match.start() : match.end())
+                    + 1)
         .orElse(0);
   }
 
@@ -155,14 +182,14 @@ final class RegexFunctions {
   }
 
   /** The groups, or the whole match if there are none. */
-  private static List<@Nullable String> caught(String text, Regex.Match match) {
+  private static List<@Nullable String> caught(Slice text, Regex.Match match) {
     return match.groups().isEmpty()
-        ? Collections.singletonList(text.substring(match.start(), match.end()))
+        ? Collections.singletonList(matched(text, match).toStringUtf8())
         : match.groups();
   }
 
   /** Replaces one match after a start, or all of them if its number is 0. */
-  private static String replaceNth(Row row) {
+  private static Slice replaceNth(Row row) {
     Stream<Regex.Match> matches = from(Regex.of(row.text(1), row.text(5, "")), row, 3);
     return replace(
         row,
@@ -171,32 +198,47 @@ final class RegexFunctions {
             : matches.skip(positive(row, 4) - 1).limit(1));
   }
 
-  private static String replace(Row row, Stream<Regex.Match> chosen) {
-    String text = row.text(0);
-    StringBuilder out = new StringBuilder();
+  private static Slice replace(Row row, Stream<Regex.Match> chosen) {
+    Slice text = row.utf8(0);
+    Iterator<Regex.Match> matches = chosen.iterator();
+    if (!matches.hasNext()) {
+      return text;
+    }
+    Effort.spend(text.length());
+    SliceOutput out = new DynamicSliceOutput(text.length() + row.text(2).length());
     // Plain text and references alternate.
     List<String> replacement =
         row.text(2).indexOf('\\') < 0
             ? List.of(row.text(2))
             : List.of(REFERENCE.splitWithDelimiters(MeteredText.unlimited(row.text(2)), -1));
     int copied = 0;
-    for (Iterator<Regex.Match> matches = chosen.iterator(); matches.hasNext(); ) {
+    while (matches.hasNext()) {
       Regex.Match match = matches.next();
-      out.append(text, copied, match.start());
+      append(out, text.slice(copied, match.start() - copied));
       for (int i = 0; i < replacement.size(); i++) {
-        Texts.append(
+        append(
             out,
-            i % 2 == 0 ? replacement.get(i) : referent(text, match, replacement.get(i).charAt(1)));
+            Values.encode(
+                i % 2 == 0
+                    ? replacement.get(i)
+                    : referent(text, match, replacement.get(i).charAt(1))));
       }
       copied = match.end();
     }
-    return out.append(text, copied, text.length()).toString();
+    append(out, text.slice(copied, text.length() - copied));
+    return out.slice();
   }
 
-  private static String referent(String text, Regex.Match match, char name) {
+  private static void append(SliceOutput out, Slice piece) {
+    int length = Texts.checkLength((long) out.size() + piece.length());
+    Effort.spend(length > out.getRetainedSize() ? 3L * length : piece.length());
+    out.writeBytes(piece);
+  }
+
+  private static String referent(Slice text, Regex.Match match, char name) {
     return switch (name) {
       case '\\' -> "\\";
-      case '&' -> text.substring(match.start(), match.end());
+      case '&' -> matched(text, match).toStringUtf8();
       default ->
           name - '1' < match.groups().size()
               ? Objects.requireNonNullElse(match.groups().get(name - '1'), "")
@@ -206,7 +248,7 @@ final class RegexFunctions {
 
   /** An empty match splits nothing at the ends of the text, or straight after another match. */
   private static Stream<String> split(Row row) {
-    String text = row.text(0);
+    Slice text = row.utf8(0);
     Iterator<Regex.Match> matches = once(row, 2).matches(text, 0).iterator();
     return Streams.stream(
         new AbstractIterator<String>() {
@@ -219,11 +261,13 @@ final class RegexFunctions {
               Regex.Match match = matches.next();
               if (match.start() < text.length() && match.end() > start) {
                 from = match.end();
-                return text.substring(start, match.start());
+                return text.slice(start, match.start() - start).toStringUtf8();
               }
             }
             from = -1;
-            return start < 0 ? endOfData() : text.substring(start);
+            return start < 0
+                ? endOfData()
+                : text.slice(start, text.length() - start).toStringUtf8();
           }
         });
   }

@@ -2,7 +2,6 @@ package dev.lanternfish.expr.regex;
 
 import com.google.common.base.Suppliers;
 import io.airlift.slice.Slice;
-import io.airlift.slice.SliceUtf8;
 import io.trino.re2j.Matcher;
 import io.trino.re2j.Pattern;
 import java.util.List;
@@ -30,20 +29,16 @@ final class Automaton {
     return pattern.find(text);
   }
 
-  /** From an offset in the string, the next match. The offsets must not go back. */
-  IntFunction<Optional<Regex.Match>> search(String text, Slice bytes) {
+  /** From an offset, the next match. */
+  IntFunction<Optional<Regex.Match>> search(Slice bytes) {
     Matcher matcher = pattern.matcher(bytes);
-    Place place = new Place(text, bytes);
     return from -> {
-      if (!matcher.find(place.bytesBefore(from))) {
+      if (!matcher.find(from)) {
         return Optional.empty();
       }
       int start = matcher.start();
       return Optional.of(
-          new Regex.Match(
-              place.charsBefore(start),
-              place.charsBefore(matcher.end()),
-              Suppliers.memoize(() -> groups(bytes, start))));
+          new Regex.Match(start, matcher.end(), Suppliers.memoize(() -> groups(bytes, start))));
     };
   }
 
@@ -55,38 +50,5 @@ final class Automaton {
             .mapToObj(matcher::group)
             .map(group -> group == null ? null : group.toStringUtf8())
             .toList();
-  }
-
-  /** One place in a text, counted both ways. */
-  private static final class Place {
-    private final String text;
-    private final boolean ascii;
-    private int chars;
-    private int bytes;
-
-    Place(String text, Slice encoded) {
-      this.text = text;
-      this.ascii = text.length() == encoded.length();
-    }
-
-    int bytesBefore(int offset) {
-      while (!ascii && chars < offset) {
-        advance();
-      }
-      return ascii ? offset : bytes;
-    }
-
-    int charsBefore(int offset) {
-      while (!ascii && bytes < offset) {
-        advance();
-      }
-      return ascii ? offset : chars;
-    }
-
-    private void advance() {
-      int c = text.codePointAt(chars);
-      chars += Character.charCount(c);
-      bytes += SliceUtf8.lengthOfCodePoint(c);
-    }
   }
 }

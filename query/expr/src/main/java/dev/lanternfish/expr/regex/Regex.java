@@ -17,6 +17,7 @@ import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,6 +75,10 @@ public final class Regex {
     static Match of(int start, int end, int groups, IntFunction<@Nullable String> group) {
       List<@Nullable String> caught = IntStream.rangeClosed(1, groups).mapToObj(group).toList();
       return new Match(start, end, () -> caught);
+    }
+
+    private Match moved(IntUnaryOperator offset) {
+      return new Match(offset.applyAsInt(start), offset.applyAsInt(end), caught);
     }
 
     public List<@Nullable String> groups() {
@@ -146,34 +151,40 @@ public final class Regex {
   }
 
   /**
-   * The matches from an offset on, found as they are asked for. After an empty match the search
-   * moves on a character.
+   * The matches from an offset on, all counted in bytes and found as they are asked for. After an
+   * empty match the search moves on a character.
    */
-  public Stream<Match> matches(String text, int from) {
+  public Stream<Match> matches(Slice text, int from) {
     IntFunction<Optional<Match>> search = search(text);
-    return Stream.iterate(
-            search.apply(from),
-            Optional::isPresent,
-            last -> {
-              Effort.spend(Effort.OBJECT_BYTES);
-              Match match = last.orElseThrow();
-              int step =
-                  match.end() > match.start()
-                      ? 0
-                      : match.end() < text.length()
-                          ? Character.charCount(text.codePointAt(match.end()))
-                          : 1;
-              return match.end() + step > text.length()
-                  ? Optional.empty()
-                  : search.apply(match.end() + step);
-            })
-        .map(Optional::orElseThrow)
-        .map(
-            match ->
-                syntax.splitsUnevenly()
-                    ? new Match(
-                        match.start(), match.end(), Suppliers.memoize(() -> onlySplit(text, match)))
-                    : match);
+    Stream<Match> matches =
+        Stream.iterate(
+                search.apply(from),
+                Optional::isPresent,
+                last -> {
+                  Effort.spend(Effort.OBJECT_BYTES);
+                  Match match = last.orElseThrow();
+                  int step =
+                      match.end() > match.start()
+                          ? 0
+                          : match.end() < text.length()
+                              ? SliceUtf8.lengthOfCodePoint(text, match.end())
+                              : 1;
+                  return match.end() + step > text.length()
+                      ? Optional.empty()
+                      : search.apply(match.end() + step);
+                })
+            .map(Optional::orElseThrow);
+    if (!syntax.splitsUnevenly()) {
+      return matches;
+    }
+    String decoded = text.toStringUtf8();
+    Place place = new Place(decoded, text);
+    return matches.map(
+        match -> {
+          Match inChars = match.moved(place::charsBefore);
+          return new Match(
+              match.start(), match.end(), Suppliers.memoize(() -> onlySplit(decoded, inChars)));
+        });
   }
 
   /** The groups, if the opposite preferences give the same ones. */
@@ -188,15 +199,23 @@ public final class Regex {
   }
 
   /** From an offset, the next match. RE2 finds the longest or the first, but not the shortest. */
-  private IntFunction<Optional<Match>> search(String text) {
-    Slice bytes = Slices.utf8Slice(text);
+  private IntFunction<Optional<Match>> search(Slice bytes) {
     Automaton automaton = automatonFor(bytes);
     if (automaton != null && syntax.firstMatchIsBest()) {
-      return automaton.search(text, bytes);
+      return automaton.search(bytes);
     }
     if (automaton != null && !automaton.isFoundIn(bytes)) {
       return _ -> Optional.empty();
     }
+    Effort.spend(2L * bytes.length());
+    String text = bytes.toStringUtf8();
+    Place place = new Place(text, bytes);
+    IntFunction<Optional<Match>> inChars = search(text);
+    return from ->
+        inChars.apply(place.charsBefore(from)).map(match -> match.moved(place::bytesBefore));
+  }
+
+  private IntFunction<Optional<Match>> search(String text) {
     Pattern pattern = linearFor(text);
     if (pattern == null
         || (prefersShortest()

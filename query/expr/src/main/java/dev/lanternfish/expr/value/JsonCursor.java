@@ -1,29 +1,37 @@
 package dev.lanternfish.expr.value;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.type.SqlType;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Steps through the parts of an object or array whose text is known to be valid, decoding nothing.
+ * Steps through the parts of an object or array whose UTF-8 is known to be valid JSON, decoding
+ * nothing.
  */
 public final class JsonCursor {
-  private final String json;
+  private final byte[] json;
+  private final int limit;
   private final boolean object;
   private int keyStart;
   private int keyEnd;
   private boolean keyIsEscaped;
+  private int start;
+  private int end;
 
   /** Whether the last string that was passed has an escape. */
   private boolean escaped;
 
-  private int start;
-  private int end;
-
   /** A scalar has no parts. */
-  public JsonCursor(String json) {
-    Effort.spend(json.length());
-    this.json = json;
-    int opening = skipSpace(0);
+  public JsonCursor(Slice text) {
+    Effort.spend(text.length());
+    json = text.byteArray();
+    limit = text.byteArrayOffset() + text.length();
+    int opening = skipSpace(text.byteArrayOffset());
     object = at(opening) == '{';
     end = object || at(opening) == '[' ? opening + 1 : -1;
   }
@@ -50,43 +58,41 @@ public final class JsonCursor {
   }
 
   /** Empty for an array's element. */
-  public String key() {
-    if (!object) {
-      return "";
+  public Slice key() {
+    return object ? contents(keyStart, keyEnd, keyIsEscaped) : Slices.EMPTY_SLICE;
+  }
+
+  public boolean hasKey(Slice key) {
+    if (!object || keyIsEscaped) {
+      return key().equals(key);
     }
-    return keyIsEscaped
-        ? JsonText.decode(json.substring(keyStart, keyEnd))
-        : json.substring(keyStart + 1, keyEnd - 1);
-  }
-
-  public boolean hasKey(String key) {
-    int length = keyEnd - keyStart - 2;
-    return !object
-        ? key.isEmpty()
-        : keyIsEscaped
-            ? key().equals(key)
-            : length == key.length() && json.startsWith(key, keyStart + 1);
-  }
-
-  public boolean isString() {
-    return json.charAt(start) == '"';
-  }
-
-  /** The contents of a value that is a string. */
-  public String string() {
-    return escaped ? JsonText.decode(value()) : json.substring(start + 1, end - 1);
+    int from = key.byteArrayOffset();
+    return keyEnd - keyStart - 2 == key.length()
+        && Arrays.equals(
+            json, keyStart + 1, keyEnd - 1, key.byteArray(), from, from + key.length());
   }
 
   /** As it is written. */
-  public String value() {
-    return json.substring(start, end);
+  public Slice value() {
+    return Slices.wrappedBuffer(json, start, end - start);
+  }
+
+  /** The value's contents if it is a string. */
+  public @Nullable Slice string() {
+    return json[start] == '"' ? contents(start, end, escaped) : null;
+  }
+
+  private Slice contents(int from, int to, boolean hasEscape) {
+    return hasEscape
+        ? Slices.utf8Slice(JsonText.decode(new String(json, from, to - from, UTF_8)))
+        : Slices.wrappedBuffer(json, from + 1, to - from - 2);
   }
 
   private int afterValue(int from) {
     int position = from;
     int depth = 0;
     do {
-      char c = at(position);
+      byte c = at(position);
       if (c == '"') {
         position = afterString(position);
       } else if (c == '{' || c == '[' || c == '}' || c == ']') {
@@ -106,7 +112,7 @@ public final class JsonCursor {
   private int afterString(int opening) {
     int position = opening + 1;
     escaped = false;
-    for (char c; (c = at(position)) != '"'; position++) {
+    for (byte c; (c = at(position)) != '"'; position++) {
       if (c == '\\') {
         escaped = true;
         position++;
@@ -123,10 +129,10 @@ public final class JsonCursor {
     return position;
   }
 
-  private char at(int position) {
-    if (position >= json.length()) {
+  private byte at(int position) {
+    if (position >= limit) {
       throw Errors.invalidText(SqlType.JSON);
     }
-    return json.charAt(position);
+    return json[position];
   }
 }

@@ -14,6 +14,7 @@ import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.JsonText.Part;
 import dev.lanternfish.expr.value.JsonText.Shape;
 import java.io.IOException;
@@ -57,7 +58,22 @@ public final class JsonText {
     NUMBER,
     BOOLEAN,
     ARRAY,
-    OBJECT
+    OBJECT;
+
+    static Shape startingWith(char first) {
+      return switch (first) {
+        case '{' -> OBJECT;
+        case '[' -> ARRAY;
+        case '"' -> STRING;
+        case 't', 'f' -> BOOLEAN;
+        case 'n' -> NULL;
+        default -> NUMBER;
+      };
+    }
+
+    public boolean isContainer() {
+      return this == ARRAY || this == OBJECT;
+    }
   }
 
   /** An object's member, or an array's element with an empty key. */
@@ -70,18 +86,11 @@ public final class JsonText {
   private JsonText() {}
 
   public static Shape shape(String json) {
-    return switch ((json.charAt(0) > ' ' ? json : json.stripLeading()).charAt(0)) {
-      case '{' -> Shape.OBJECT;
-      case '[' -> Shape.ARRAY;
-      case '"' -> Shape.STRING;
-      case 't', 'f' -> Shape.BOOLEAN;
-      case 'n' -> Shape.NULL;
-      default -> Shape.NUMBER;
-    };
+    return Shape.startingWith(json.stripLeading().charAt(0));
   }
 
   public static boolean isContainer(String json) {
-    return shape(json).compareTo(Shape.ARRAY) >= 0;
+    return shape(json).isContainer();
   }
 
   public static String validate(String json) {
@@ -92,9 +101,9 @@ public final class JsonText {
   /** The parts of an object or array, in order; none for a scalar. */
   public static List<Part> parts(String json) {
     List<Part> parts = new ArrayList<>();
-    for (JsonCursor part = new JsonCursor(json); part.next(); ) {
+    for (JsonCursor part = new JsonCursor(Values.encode(json)); part.next(); ) {
       Effort.spend(2 * Effort.OBJECT_BYTES);
-      parts.add(new Part(part.key(), part.value()));
+      parts.add(new Part(part.key().toStringUtf8(), part.value().toStringUtf8()));
     }
     return parts;
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.expr.regex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlException;
+import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -44,7 +45,10 @@ class AutomatonTest {
             text ->
                 regex.isFoundIn(text)
                     + " "
-                    + regex.matches(text, 0).map(AutomatonTest::describe).toList())
+                    + regex
+                        .matches(Slices.utf8Slice(text), 0)
+                        .map(AutomatonTest::describe)
+                        .toList())
         .toList();
   }
 

@@ -1,0 +1,136 @@
+package dev.lanternfish.expr.value;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.Effort;
+import dev.lanternfish.expr.value.JsonText.Shape;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds things in valid JSON, on its UTF-8. What it returns may be a view of that. */
+public final class JsonSearch {
+  private JsonSearch() {}
+
+  public static Shape shape(Slice json) {
+    int first = 0;
+    while (json.getByte(first) <= ' ') {
+      first++;
+    }
+    return Shape.startingWith((char) json.getByte(first));
+  }
+
+  /** As {@link JsonText#unquote}. */
+  public static @Nullable Slice unquote(Slice json) {
+    return switch (shape(json)) {
+      case NULL -> null;
+      case STRING ->
+          json.indexOfByte((byte) '\\') < 0
+              ? json.slice(1, json.length() - 2)
+              : Slices.utf8Slice(JsonText.decode(json.toStringUtf8()));
+      default -> json;
+    };
+  }
+
+  /** Of equal keys the last counts, so only where keys are unique does the first end the search. */
+  public static @Nullable Slice member(Slice json, Slice key, boolean unique) {
+    Slice last = null;
+    if (shape(json) == Shape.OBJECT) {
+      for (JsonCursor part = new JsonCursor(json); (last == null || !unique) && part.next(); ) {
+        last = part.hasKey(key) ? part.value() : last;
+      }
+    }
+    return last;
+  }
+
+  /** None if it is no array. */
+  public static List<Slice> elements(Slice json) {
+    List<Slice> elements = new ArrayList<>();
+    if (shape(json) == Shape.ARRAY) {
+      for (JsonCursor part = new JsonCursor(json); part.next(); ) {
+        Effort.spend(Effort.OBJECT_BYTES);
+        elements.add(part.value());
+      }
+    }
+    return elements;
+  }
+
+  /** A negative index counts from the end. */
+  public static @Nullable Slice element(List<Slice> elements, int index) {
+    int position = index < 0 ? index + elements.size() : index;
+    return position >= 0 && position < elements.size() ? elements.get(position) : null;
+  }
+
+  public static @Nullable Slice follow(Slice json, List<?> path, boolean unique) {
+    Slice current = path.isEmpty() ? Slices.utf8Slice(json.toStringUtf8().strip()) : json;
+    for (Object step : path) {
+      if (current == null || !(step instanceof String key)) {
+        return null;
+      }
+      Integer index = shape(current) == Shape.ARRAY ? Ints.tryParse(key) : null;
+      current =
+          index == null
+              ? member(current, Slices.utf8Slice(key), unique)
+              : element(elements(current), index);
+    }
+    return current;
+  }
+
+  /** Whether one of a jsonb object's keys, an array's strings, or a string itself passes a test. */
+  public static boolean anyKey(Slice jsonb, Predicate<Slice> test) {
+    Shape shape = shape(jsonb);
+    for (JsonCursor part = new JsonCursor(jsonb); part.next(); ) {
+      Slice key = shape == Shape.OBJECT ? part.key() : part.string();
+      if (key != null && test.test(key)) {
+        return true;
+      }
+    }
+    return shape == Shape.STRING && test.test(requireNonNull(unquote(jsonb)));
+  }
+
+  /** Only at the top does an array contain a bare scalar. */
+  public static boolean contains(Slice outer, Slice inner) {
+    return shape(outer) == Shape.ARRAY && !shape(inner).isContainer()
+        ? hasPart(outer, Slices.EMPTY_SLICE, inner)
+        : containsAlike(outer, inner);
+  }
+
+  private static boolean containsAlike(Slice outer, Slice inner) {
+    Shape shape = shape(outer);
+    if (shape != shape(inner)) {
+      return false;
+    }
+    if (!shape.isContainer()) {
+      // Only a number has two spellings in a jsonb, and only with a point.
+      boolean respelled =
+          shape == Shape.NUMBER
+              && (outer.indexOfByte((byte) '.') >= 0 || inner.indexOfByte((byte) '.') >= 0);
+      return respelled
+          ? JsonText.compare(outer.toStringUtf8(), inner.toStringUtf8()) == 0
+          : outer.equals(inner);
+    }
+    for (JsonCursor wanted = new JsonCursor(inner); wanted.next(); ) {
+      if (!hasPart(outer, wanted.key(), wanted.value())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasPart(Slice outer, Slice key, Slice value) {
+    for (JsonCursor part = new JsonCursor(outer); part.next(); ) {
+      if (part.hasKey(key)) {
+        Effort.spend(value.length());
+        boolean found = containsAlike(part.value(), value);
+        if (found || key.length() > 0) {
+          return found;
+        }
+      }
+    }
+    return false;
+  }
+}
