@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.proxy;
 
+import java.util.function.Supplier;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -27,4 +28,7 @@ public interface Passes {
   void checkNotCancelled();
 
   boolean mayCall();
+
+  /** What a job's first run made under this name. Other statements just make it. */
+  byte[] once(String name, Supplier<byte[]> make);
 }

@@ -1,5 +1,10 @@
 package dev.lanternfish.engine.proxy;
 
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.DynamicSliceOutput;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static java.util.Comparator.comparingDouble;
@@ -74,6 +79,20 @@ record Sample(long rows, List<Slice> texts, SampleSize size) {
             .map(Drawn::text)
             .toList();
     return new Sample(rows, texts, size);
+  }
+
+  static byte[] encode(List<Slice> texts) {
+    SliceOutput out = new DynamicSliceOutput(0);
+    texts.forEach(text -> out.appendInt(text.length()).appendBytes(text));
+    return out.slice().getBytes();
+  }
+
+  static List<Slice> decode(byte[] encoded) {
+    List<Slice> texts = new ArrayList<>();
+    for (SliceInput in = Slices.wrappedBuffer(encoded).getInput(); in.isReadable(); ) {
+      texts.add(in.readSlice(in.readInt()));
+    }
+    return texts;
   }
 
   /** The last rows, which neither train nor calibrate unless every row was drawn. */

@@ -42,10 +42,10 @@ public final class StatementProxies {
   }
 
   /**
-   * @param auditTexts null if the proxy is an earlier run's, which never got to its audit
+   * @param auditTexts may draw them, if the proxy is an earlier statement's that never got to its audit
    */
   private record Unaudited(
-      ProxySite.Eligible site, ProxyStore.Stored stored, @Nullable List<Slice> auditTexts) {}
+      ProxySite.Eligible site, ProxyStore.Stored stored, Supplier<List<Slice>> auditTexts) {}
 
   private final ProxyStore store;
   private final Passes passes;
@@ -133,16 +133,12 @@ public final class StatementProxies {
 
   /**
    * Call it after the plan has run, and before its rows count. The plan has asked about the audit's
-   * rows already, unless the proxy is an earlier run's.
+   * rows already, unless the proxy is an earlier statement's.
    */
   public void audit() {
     for (Unaudited each : unaudited) {
       ProxySite.Eligible site = each.site;
-      List<Slice> texts =
-          each.auditTexts != null
-              ? each.auditTexts
-              : inTurn(() -> Sample.draw(site, Sample.count(site, passes), passes).forAudit());
-      Learner.Audit audit = learner(site).audit(each.stored.proxy(), texts);
+      Learner.Audit audit = learner(site).audit(each.stored.proxy(), each.auditTexts.get());
       String result =
           String.format(
               Locale.ROOT,
@@ -179,7 +175,9 @@ public final class StatementProxies {
     ProxyStore.Stored found = store.find(site, user.get(), now).orElse(null);
     if (found != null && found.calibrated()) {
       if (!found.audited()) {
-        unaudited.add(new Unaudited(site, found, null));
+        Supplier<List<Slice>> drawn =
+            () -> inTurn(() -> Sample.draw(site, Sample.count(site, passes), passes).forAudit());
+        unaudited.add(new Unaudited(site, found, () -> auditTexts(found, drawn)));
       }
       return Optional.of(found);
     }
@@ -202,9 +200,17 @@ public final class StatementProxies {
             .learn(sample.texts(), sample.size(), earlier == null ? null : earlier.proxy())
             .map(proxy -> store.add(site, user.get(), proxy.auditing(sample.forAudit())));
     stored.ifPresentOrElse(
-        proxy -> unaudited.add(new Unaudited(site, proxy, sample.forAudit())),
+        proxy -> {
+          List<Slice> texts = auditTexts(proxy, sample::forAudit);
+          unaudited.add(new Unaudited(site, proxy, () -> texts));
+        },
         () -> asksAll(site, "its answers cannot be learned from the words of the texts"));
     return stored;
+  }
+
+  /** A job keeps them, since drawing them again takes a scan of all its rows. */
+  private List<Slice> auditTexts(ProxyStore.Stored stored, Supplier<List<Slice>> draw) {
+    return Sample.decode(passes.once("audit of " + stored.key(), () -> Sample.encode(draw.get())));
   }
 
   private <T> T inTurn(Supplier<T> sampling) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Supplier;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.engine.proxy.Passes;
@@ -83,6 +84,11 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
   public boolean mayCall() {
     return scope.caller().settings().models().cache() != ModelSettings.Cache.ONLY;
   }
+
+  @Override
+  public byte[] once(String name, Supplier<byte[]> make) {
+ return scope.caller().once(name, make);
+}
 
   private StatementProxies proxies(Consumer<String> remarks) {
     return new StatementProxies(
