@@ -12,10 +12,17 @@ became part of the engine. The texts are BANKING77 (PolyAI) and MultiDoGO (Amazo
 | Learn inside the call operator, from the first rows | Not built. The first rows are no uniform sample, and a replay would learn something else |
 | **Passes around the finished plan** | The planner cuts a count and a sample out of the final plan. The coordinator asks, trains and stores, and the call operator answers from the stored proxy. No rule of the planner knows about it |
 
-The price is idle quota. In the reference job with a proxy, the gateway's seconds showed 3.5 s before the first call (a count
-and a scan, on new JVMs), about 3.5 s between the sample and the main pass (its stragglers, then training), and 4 s at the end (the
-last stragglers, then the audit and its own). That is why it takes 47 to 50 s for 36 s of calls, and misses the goal of 45. Closing
-the gap means running the summaries in a pass of their own during training, which was not built.
+The price is idle quota. At first the gateway's seconds showed three gaps: a count and a scan before the first call, the sample's stragglers and then
+training before the main pass, and at the end the last stragglers, then the audit and its own.
+
+| The reference job, three runs each, in turn | Seconds | Between sample and pass | After the pass |
+|---|---|---|---|
+| Each step waits for the last (40576b3) | 51.0, 46.3, 45.5 | about 4 s | about 4 s |
+| **Training starts at 97% of its answers, and the pass asks about the audit's rows** (afb685e) | 43.5, 43.4, 44.3 | about 2.5 s | under 2 s |
+
+Training can do without its stragglers. Calibration cannot, since a missing answer would have to count as an error, so its rows are asked about last and
+arrive while the weights are fitted. Running the job's other calls in the remaining gap was not built: two plans of one statement would share a
+budget and a lease, for about 2 s. With other work in the cluster, the quota is theirs meanwhile.
 
 ## Training: a library, or thirty lines
 
@@ -30,7 +37,15 @@ liblinear wants an object for each feature of each row, so 100,000 rows would ta
 slot's value depends only on the slot and the row's length. That comparison was a scratch program and is not in the history.
 
 Weights are rounded to bytes before calibration, so the promise covers the rounding, and scores are sums of integers that every
-machine agrees on. Scoring takes 6 to 10 microseconds for a ticket.
+machine agrees on. In a packed job the proxy was half of a worker's profile samples. CPU time for a ticket, the best of 12 rounds on a busy machine, in microseconds:
+
+| | Before | After |
+|---|---|---|
+| **Scores: eight weights added at once in two longs**, 5 labels; 77 | 2.5; 15.6 | 0.7; 5.8 |
+| Features without branches, and with a byte for each slot seen | 2.5 to 3.6 | 2.3 to 3.3 |
+
+I expected the unpredictable ends of words to be the cost of the features. The gain was within the noise, so the plainer loop stayed, and the other is not in the history.
+Sampled texts are now recognized before they are scored, which spares most repeats.
 
 ## Settings
 
@@ -50,12 +65,14 @@ Only the rounds matter, and they are nearly free, since the least sure rows woul
 task pays for every round. They were chosen on these two files; `banking8` was first run afterwards. No statement chooses anything on its
 calibration rows. Rounds need every row in memory, so a large table has none.
 
-## The audit comes last
+## The audit
 
-The design had the audit run inside the main pass. Choosing its rows by their text's hash counts a common text many times, and choosing by row
-makes a rerun buy new answers. So the audit's rows are drawn with the sample, and asked about once the pass has ended, before the commit. That
-still sees a model that changed meanwhile. It would not see a worker that applies the proxy wrongly, and a refuted write has paid for its whole pass, though
-those answers are reused.
+Choosing the audit's rows by their text's hash counts a common text many times, and choosing by row in the pass makes a rerun buy new answers. So they
+are drawn with the sample. At first they were asked about after the pass, which added a round of stragglers. Now the stored proxy lists their hashes and calls
+them unsure, so the pass asks as it meets them, and sees a model that changes on the way. At the end the coordinator compares those stored answers with
+what the proxy would have said. A job keeps the texts, or a lost coordinator would cost a second scan of the table.
+
+The audit would not see a worker that applies the proxy wrongly, and a refuted write has paid for its whole pass, though those answers are reused.
 
 The pilot became a test on the first 1,000 answers of the sample. Stopping before the rest saves no call, since they are all reused.
 
