@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,11 @@ record JobCaller(
   @Override
   public Optional<PieceLog> pieces() {
     return Optional.ofNullable(files).map(JobFiles::pieces);
+  }
+
+  @Override
+  public byte[] once(String name, Supplier<byte[]> make) {
+    return files == null ? make.get() : files.once(name, make);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.lanternfish.engine.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Services;
@@ -10,6 +13,7 @@ import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.Tables;
@@ -78,6 +82,23 @@ final class JobFiles {
           latest.put(Entry.KEYSPACE, job.name(), new Entry(resumes, segments));
         };
     catalog.commit(link::changeOf);
+  }
+
+  /** What an earlier run kept under the name. If that is missing or damaged, it is made again. */
+  byte[] once(String name, Supplier<byte[]> make) {
+    String key = folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
+    try {
+      if (store.get(key).orElse(null) instanceof byte[] sealed) {
+        return Sealed.read(sealed, byte[].class, store.uri(key));
+      }
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+    }
+    byte[] made = make.get();
+    store.put(key, Sealed.write(made));
+    return made;
   }
 
   /** A part of RESUME JOB. A job that failed on a file of its own starts afresh. */

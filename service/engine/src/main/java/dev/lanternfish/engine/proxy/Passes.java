@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.proxy;
 
-import java.util.function.Supplier;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -8,6 +7,7 @@ import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Runs queries on a statement's behalf, under its snapshot, budgets and cancel. */
 public interface Passes {

@@ -1,17 +1,17 @@
 package dev.lanternfish.engine.proxy;
 
-import io.airlift.slice.SliceOutput;
-import io.airlift.slice.DynamicSliceOutput;
-import io.airlift.slice.SliceInput;
-import io.airlift.slice.Slices;
-import java.util.ArrayList;
 import static io.trino.spi.type.BigintType.BIGINT;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 import static java.util.Comparator.comparingDouble;
 
 import dev.lanternfish.planner.ProxySite;
 import dev.lanternfish.proxy.SampleSize;
+import io.airlift.slice.DynamicSliceOutput;
 import io.airlift.slice.Slice;
+import io.airlift.slice.SliceInput;
+import io.airlift.slice.SliceOutput;
+import io.airlift.slice.Slices;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.ThreadLocalRandom;

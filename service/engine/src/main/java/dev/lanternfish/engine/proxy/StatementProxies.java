@@ -42,7 +42,8 @@ public final class StatementProxies {
   }
 
   /**
-   * @param auditTexts may draw them, if the proxy is an earlier statement's that never got to its audit
+   * @param auditTexts may draw them, if the proxy is an earlier statement's that never got to its
+   *     audit
    */
   private record Unaudited(
       ProxySite.Eligible site, ProxyStore.Stored stored, Supplier<List<Slice>> auditTexts) {}

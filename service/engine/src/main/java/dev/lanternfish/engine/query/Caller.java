@@ -10,6 +10,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.Submitter;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The session or job on whose behalf a statement runs. */
@@ -44,6 +45,13 @@ public interface Caller extends Submitter {
 
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
+
+  /**
+   * Something that is costly to make. A job keeps it under the name for its later runs. May block.
+   */
+  default byte[] once(String name, Supplier<byte[]> make) {
+    return make.get();
+  }
 
   /**
    * Commits what an implicit transaction has staged so far, for an action that other nodes can only

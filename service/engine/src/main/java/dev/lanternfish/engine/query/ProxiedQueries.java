@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Supplier;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.engine.proxy.Passes;
@@ -14,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan whose calls may have learned proxies, between the passes that those need. */
@@ -87,8 +87,8 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
 
   @Override
   public byte[] once(String name, Supplier<byte[]> make) {
- return scope.caller().once(name, make);
-}
+    return scope.caller().once(name, make);
+  }
 
   private StatementProxies proxies(Consumer<String> remarks) {
     return new StatementProxies(

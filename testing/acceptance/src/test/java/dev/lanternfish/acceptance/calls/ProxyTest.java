@@ -137,6 +137,22 @@ class ProxyTest {
   }
 
   @Test
+  void aResumedJobAuditsTheRowsThatItsPassAskedAbout() throws Exception {
+    sql.run(
+        """
+        SUBMIT JOB resumed AS CREATE TABLE resumed AS
+        SELECT body, ai_source(%s) AS source, CASE WHEN id = 7 THEN ai_summarize('POISON') END AS summary FROM tickets"""
+            .formatted(LABEL));
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB resumed")).hasMessageContaining("ai_summarize");
+    sql.run("SET model_error_policy = 'null'");
+    sql.run("RESUME JOB resumed");
+    sql.run("WAIT FOR JOB resumed");
+
+    assertThat((double) CLUSTER.gateway().stats().distinctAnswered)
+        .isEqualTo(sql.number("SELECT count(DISTINCT body) FROM resumed WHERE source = 'model'"));
+  }
+
+  @Test
   void answersThatCannotBeLearnedCostNothingMore() throws Exception {
     CLUSTER.gateway().configure(Map.of("difficulty", 0));
     String call = "ai_filter(body, 'late?', agreement => 0.9)";
