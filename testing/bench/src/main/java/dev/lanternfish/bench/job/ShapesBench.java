@@ -1,5 +1,6 @@
 package dev.lanternfish.bench.job;
 
+import java.util.function.LongPredicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.cli.demo.Sql;
@@ -51,8 +52,10 @@ public final class ShapesBench implements Callable<Integer> {
       find(rig, sql, 1, "", 100);
       find(rig, sql, 1, "ORDER BY id DESC", 20);
       sql.run("RESET model_sub_batch");
-      twoModels(rig, sql);
-      aggregate(rig, sql);
+      if (options.connect == null) {
+        twoModels(rig, sql);
+        aggregate(rig, sql);
+      }
     }
     return 0;
   }
@@ -68,23 +71,18 @@ public final class ShapesBench implements Callable<Integer> {
       List<Long> ids =
           sql
               .rows(
-                  "SELECT id FROM tickets WHERE ai_filter(body || '%s', 'Late?') %s LIMIT %d"
+                  "SELECT id FROM tickets WHERE ai_filter(body || id || '%s', 'Late?') %s LIMIT %d"
                       .formatted(salt, order, limit))
               .stream()
               .map(row -> Long.valueOf(row.getFirst()))
               .toList();
       seconds.add((System.nanoTime() - start) / 1e9);
       long last = options.rows - 1;
-      List<Long> passing =
-          LongStream.rangeClosed(0, last)
-              .map(i -> order.endsWith("DESC") ? last - i : i)
-              .filter(id -> Answers.to(rig.job.tickets().get(id).body() + salt).yes(percent))
-              .boxed()
-              .toList();
+      LongPredicate passes = id -> Answers.to(rig.job.tickets().get(id).body() + id + salt).yes(percent);
       checkState(
           order.isEmpty()
-              ? ids.stream().distinct().filter(passing::contains).count() == limit
-              : ids.equals(passing.subList(0, limit)),
+              ? ids.stream().distinct().filter(passes::test).count() == limit
+              : ids.equals(LongStream.rangeClosed(0, last).map(i -> order.endsWith("DESC") ? last - i : i).filter(passes).limit(limit).boxed().toList()),
           "wrong rows");
       // Any rows may come without an order, so there the need is what the pass rate says.
       double needed =
