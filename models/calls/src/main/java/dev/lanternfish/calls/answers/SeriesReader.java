@@ -46,9 +46,17 @@ final class SeriesReader implements ReadThrough.Source {
       if (segment.name().mayHoldAny(shards)) {
         new SegmentReader(store, segment.file())
             .entries(shards, entries -> take(series, entries, keys, found));
+        if (found.size() == keys.size() && areNewest(keys)) {
+          break;
+        }
       }
     }
     return found;
+  }
+
+  /** Only the answer that the index knows is restored, and a later segment may have that one. */
+  private boolean areNewest(Set<CallKey> keys) {
+    return local.get(shelf, List.copyOf(keys), System.currentTimeMillis()).stream().allMatch(LocalAnswers.Found.Here.class::isInstance);
   }
 
   private void take(

@@ -82,6 +82,19 @@ class SegmentTest {
   }
 
   @Test
+  void readingThroughStopsAtTheSegmentThatHasTheAnswer() {
+    Entry early = upload(samples.entries(2000, 1)).getFirst();
+    IntStream.range(0, 10).forEach(_ -> upload(samples.entries(2000, 1)));
+    var listing = new SegmentListing(store, SHELF);
+    long series = listing.refresh().getFirst().name().series();
+    load(second, Segment.allShards());
+    store.reads.set(0);
+
+    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key()))).containsOnlyKeys(early.key());
+    assertThat(store.reads).hasValue(1);
+  }
+
+  @Test
   void aSegmentOfOtherShardsIsNotOpened() {
     upload(samples.entries(5000, 1).stream().filter(entry -> entry.key().shard() == 5).toList());
     BitSet shards = new BitSet();
