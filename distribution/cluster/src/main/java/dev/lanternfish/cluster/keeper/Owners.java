@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Chooses one gateway's owners. In the end the choice depends on names alone, so a worker that
+ * Chooses one gateway's owners. At rest the choice depends on names alone, so a worker that
  * restarts takes up its old place. But each move of shards costs some quota and a load from the
- * store, so while requests flow it gets there in steps, and an owner that leaves has a stand-in
- * until it is back.
+ * store, so while requests flow it only fills vacancies, in steps, and an owner that leaves has a
+ * stand-in.
  */
 final class Owners {
   /** How long a worker is a member before it takes shards from owners that are busy. */
@@ -25,6 +25,14 @@ final class Owners {
 
   private static final long BUSY_FOR = 2 * SECOND;
   private static final long STEP = SECOND;
+
+  /**
+   * A new process is slow for its first seconds as an owner. Its calls then fill the askers'
+   * backlogs, which idles the other owners too, so young workers come one at a time.
+   */
+  private static final long YOUNG_FOR = 60 * SECOND;
+
+  private static final long YOUNG_STEP = 2 * SECOND;
 
   /** A step adds one owner for so many that there are. */
   private static final int OWNERS_PER_NEWCOMER = 8;
@@ -52,7 +60,7 @@ final class Owners {
   private Set<Peer> current;
   private long sentAt = NEVER;
   private long sendingSince = NEVER;
-  private long stepAt = NEVER;
+  private long nextStepAt = NEVER;
   private long trialAt = NEVER;
   private long trialGap = FIRST_TRIAL_GAP;
 
@@ -78,7 +86,7 @@ final class Owners {
               : ranked;
     }
     if (now - sentAt < BUSY_FOR) {
-      changeStandIns(able, now);
+      changeStandIns(count, able, now);
     } else {
       standIns.clear();
     }
@@ -105,36 +113,46 @@ final class Owners {
         .toList();
   }
 
-  private void changeStandIns(List<Candidate> able, long now) {
+  private void changeStandIns(int count, List<Candidate> able, long now) {
     List<Peer> ready =
         able.stream().filter(each -> isReady(each, now)).map(Candidate::peer).toList();
     current = standIns.fillIn(current, ready, now);
-    List<Peer> back =
-        ready.stream()
-            .filter(each -> standIns.actFor(each.name()))
-            .limit(mostNewcomers(current.size(), now))
-            .toList();
-    stepAt = back.isEmpty() ? stepAt : now;
-    current = standIns.relieve(current, back);
+    List<Candidate> back =
+        able.stream().filter(each -> standIns.actFor(each.peer().name())).toList();
+    boolean vacancyComesFirst =
+        current.size() < count
+            && ready.stream()
+                .anyMatch(each -> !current.contains(each) && !standIns.actFor(each.name()));
+    current =
+        standIns.relieve(
+            current,
+            admit(back, vacancyComesFirst ? 0 : count, now).stream().map(Candidate::peer).toList());
   }
 
   private boolean isReady(Candidate candidate, long now) {
     return owns(candidate) || now - candidate.since() >= WARM_AFTER;
   }
 
-  private long mostNewcomers(long owners, long now) {
-    return now - stepAt < STEP ? 0 : Math.max(1, owners / OWNERS_PER_NEWCOMER);
+  /** Those of the workers that may become owners in this step. */
+  private List<Candidate> admit(List<Candidate> workers, long most, long now) {
+    List<Candidate> step =
+        workers.stream()
+            .filter(each -> now >= nextStepAt && isReady(each, now))
+            .limit(Math.min(most, Math.max(1, current.size() / OWNERS_PER_NEWCOMER)))
+            .toList();
+    if (step.stream().anyMatch(each -> now - each.since() < YOUNG_FOR)) {
+      nextStepAt = now + YOUNG_STEP;
+      return step.subList(0, 1);
+    }
+    nextStepAt = step.isEmpty() ? nextStepAt : now + STEP;
+    return step;
   }
 
+  /** Fills vacancies only: an owner that works is not replaced by a better-ranked one. */
   private List<Candidate> nextStep(int count, List<Candidate> able, long staying, long now) {
     List<Candidate> newcomers =
-        able.stream()
-            .filter(each -> isReady(each, now))
-            .limit(count)
-            .filter(each -> !owns(each))
-            .limit(mostNewcomers(staying, now))
-            .toList();
-    stepAt = newcomers.isEmpty() ? stepAt : now;
+        admit(
+            able.stream().filter(each -> !owns(each)).toList(), Math.max(0, count - staying), now);
     return able.stream().filter(each -> owns(each) || newcomers.contains(each)).toList();
   }
 

@@ -110,23 +110,26 @@ class HandoverTest extends Scenario {
   }
 
   @Test
-  void newWorkersTakeShardsOnlyWhenWarmAndAFewAtATime() {
+  void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime() {
     start(perSecond(15_000), 1, 80);
     List<Machine> later = workers().subList(20, 80);
     later.forEach(worker -> worker.kill(false));
-    rate(10);
+    // A rest, after which no owner stands in for those.
+    workers().forEach(worker -> worker.idleUntil = in(8));
+    rate(15);
     later.forEach(Machine::start);
     rate(4);
     assertThat(owners()).hasSize(20);
+    List<Machine> first = owners();
     double sent = 0;
-    for (int second = 0; second < 15; second++) {
+    for (int second = 0; second < 30; second++) {
       Set<Machine> before = new HashSet<>(owners());
       sent += rate(1);
-      assertThat(owners()).filteredOn(owner -> !before.contains(owner)).hasSizeLessThan(4);
+      assertThat(owners()).filteredOn(owner -> !before.contains(owner)).hasSizeLessThan(2);
     }
-    double lost = 15 - sent / 15_000 / 0.992;
+    double lost = 30 - sent / 15_000 / 0.992;
     System.out.printf("from 20 workers to 80: %.1f s lost%n", lost);
-    assertThat(owners()).hasSize(30);
+    assertThat(owners()).hasSize(30).containsAll(first);
     assertThat(lost).isLessThan(1);
   }
 

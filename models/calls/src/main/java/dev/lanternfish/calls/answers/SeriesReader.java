@@ -56,7 +56,8 @@ final class SeriesReader implements ReadThrough.Source {
 
   /** Only the answer that the index knows is restored, and a later segment may have that one. */
   private boolean areNewest(Set<CallKey> keys) {
-    return local.get(shelf, List.copyOf(keys), System.currentTimeMillis()).stream().allMatch(LocalAnswers.Found.Here.class::isInstance);
+    return local.get(shelf, List.copyOf(keys), System.currentTimeMillis()).stream()
+        .allMatch(LocalAnswers.Found.Here.class::isInstance);
   }
 
   private void take(

@@ -90,7 +90,8 @@ class SegmentTest {
     load(second, Segment.allShards());
     store.reads.set(0);
 
-    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key()))).containsOnlyKeys(early.key());
+    assertThat(new SeriesReader(store, second, SHELF, listing).read(series, Set.of(early.key())))
+        .containsOnlyKeys(early.key());
     assertThat(store.reads).hasValue(1);
   }
 

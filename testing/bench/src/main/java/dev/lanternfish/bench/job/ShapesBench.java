@@ -1,6 +1,5 @@
 package dev.lanternfish.bench.job;
 
-import java.util.function.LongPredicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.cli.demo.Sql;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,11 +78,18 @@ public final class ShapesBench implements Callable<Integer> {
               .toList();
       seconds.add((System.nanoTime() - start) / 1e9);
       long last = options.rows - 1;
-      LongPredicate passes = id -> Answers.to(rig.job.tickets().get(id).body() + id + salt).yes(percent);
+      LongPredicate passes =
+          id -> Answers.to(rig.job.tickets().get(id).body() + id + salt).yes(percent);
       checkState(
           order.isEmpty()
               ? ids.stream().distinct().filter(passes::test).count() == limit
-              : ids.equals(LongStream.rangeClosed(0, last).map(i -> order.endsWith("DESC") ? last - i : i).filter(passes).limit(limit).boxed().toList()),
+              : ids.equals(
+                  LongStream.rangeClosed(0, last)
+                      .map(i -> order.endsWith("DESC") ? last - i : i)
+                      .filter(passes)
+                      .limit(limit)
+                      .boxed()
+                      .toList()),
           "wrong rows");
       // Any rows may come without an order, so there the need is what the pass rate says.
       double needed =
