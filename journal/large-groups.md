@@ -25,3 +25,17 @@ Only the last was built.
   keeps large groups out. So the guard's aggregates are computed again as windows, and only a wanted group has parts.
 - **A failed part must not vanish.** Under the `null` policy it is a NULL, which an aggregate would skip. It is collected, and fails its group.
 - One level shrinks a group about 350 times, which serves up to about 10 GB. The rule adds levels from the table's size.
+
+## Time
+
+40,000 tickets at 3 s took 24.3, 26.7, 25.1 and 30.1 s in `bench shapes`, on a busy machine. An earlier single run had given 16.5 s, so I took that for my doing. But
+the commit before (40576b3), run beside it, took 27.1, 24.2, 23.6 and 26.7 s. The time is the slowest of 1,738 calls, of which 1% take 20 to 40 s, and then two more levels.
+A simulation of just those latencies, 200 groups for each cell, gives these medians:
+
+| Stragglers are hedged after | One array | 27 parts | Further calls |
+|---|---|---|---|
+| **9 s, as for any call** | 23.2 s | 23.4 s | 1.4% |
+| 6.7 s | 20.7 s | 20.6 s | 3.4% |
+| 5.5 s | 19.0 s | 19.4 s | 7.9% |
+
+So parts cost next to nothing, and the goal of 20 s has a price in calls. I left hedging alone.
