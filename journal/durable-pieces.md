@@ -108,9 +108,15 @@ A job whose LIMIT stopped a model predicate streamed, so each failure replayed i
 | One piece at a time, each with the rows still lacking | Exact, but each waits 40 s for its stragglers after 7 s of asking: 15% of the quota, by arithmetic |
 | Start the next piece as if the stragglers will be rejected | Can pass the promised calls by as many as are undecided, about 4,500 at 15,000 a second |
 | Stream, and change to pieces after the first loss | An unordered replay picks other rows, and pays for them |
-| **Give the next piece what would be lacking if every undecided row passed** | Never too many calls. A piece that reaches that limit too soon is done again from stored answers, once |
+| Give the next piece what would be lacking if every undecided row passed, and do it again if it reaches that too soon | Built first. Never too many calls, but 171 s against 101 s for streaming, and 249 s with an `ORDER BY` |
+| The same, but wait to start it until few rows are undecided | 180 s |
+| **The same figure, raised while the piece runs** | 105 s, and 109 s for the `ORDER BY`. Nothing is done twice |
 
-The planner turns the call's own limit into pacing, so pieces differ only in the count of their `Limit`. They read straight from the scan, one after the
+Those are one run each on a busy machine, with 4 workers at 8,000 requests/s and the slow tail: `LIMIT 80000` where a fifth passes, which is 50 s of the quota, and `LIMIT 50000` in order.
+The tests passed with the first form; only the gateway's count by second showed its fault. A cautious limit is always short, by the undecided rows that are then rejected, so every job ended its LIMIT three
+times, and each end waits 40 s for stragglers that a LIMIT may not hedge.
+
+The planner turns the call's own limit into pacing, so pieces differ only in their allowance. They read straight from the scan, one after the
 other, because staging two billion rows for `LIMIT 100` would be far worse than any replay. Below 2% of rows passing the plain filter, one reader could not fill a quota, so those are staged.
 
 ## A sort's last step

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param readsAhead whether it first reads the input of its calls to the node's disk
  * @param after an assignment on the same node that must have started all its rows before this one
  *     starts any
+ * @param limited whether its root is a LIMIT that it shares with other pieces, by allowances
  */
 public record PieceSpec(
     List<Input> inputs,
     @Nullable String folder,
     int buckets,
     boolean readsAhead,
-    @Nullable Long after) {
+    @Nullable Long after,
+    boolean limited) {
 
   /**
    * Staged rows, in the buckets from {@code firstBucket} up to and including {@code lastBucket}.

@@ -25,6 +25,24 @@ public final class TaskMethods {
   /** Takes an assignment's id. Its last figures come with the answer to a poll. */
   public static final Method<Long, Void> STOP = new Method<>("tasks.stop", Long.class, Void.class);
 
+  public static final Method<Raise, Void> RAISE =
+      new Method<>("tasks.raise", Raise.class, Void.class);
+
+  public record Raise(long assignment, Allowance allowance) {}
+
+  /**
+   * How many rows a piece may give towards a LIMIT.
+   *
+   * @param last whether no more will be allowed, so that the piece ends with them
+   */
+  public record Allowance(long rows, boolean last) {
+    public static final Allowance NONE = new Allowance(0, false);
+
+    public boolean exceeds(Allowance other) {
+      return rows > other.rows || (rows == other.rows && last && !other.last);
+    }
+  }
+
   public static final Method<SplitRequest, NextSplit> NEXT_SPLIT =
       new Method<>("tasks.nextSplit", SplitRequest.class, NextSplit.class);
 

@@ -15,35 +15,36 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
+import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods.Allowance;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Shares a LIMIT among pieces, so that they ask about no more rows than one task would.
  *
- * <p>Each piece reads a run of neighbouring units, and gets as its own limit the rows that would
- * still be lacking if all undecided rows before it passed. One that reaches its limit is <em>cut
- * </em>: it has left rows unread, so it counts only if it ends the stage. Otherwise it is done
- * again, from stored answers, once the pieces before it have finished.
+ * <p>Each piece reads a run of neighbouring units, and is allowed the rows that would still be
+ * lacking if all undecided rows before it passed. That rises as they are rejected, and is exact
+ * once the pieces before it have finished. One that then reaches it is <em>cut</em>, and ends the
+ * stage.
  */
 final class LimitedDealing {
-  /** A piece with this limit is not cut, and so may ask beside those before it. */
+  /** A piece cannot give so many, so it may ask beside those before it. */
   private static final long AMPLE_ROWS = 2 * SplitRequest.PIECE_ROWS;
 
   private static final Set<JoinKind> NEED_ALL_LEFT_ROWS =
       EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
 
-  private final Fragment fragment;
   private final Limit limit;
   private final Coverage coverage;
   private final boolean multipliesRows;
-  private boolean lastWasCut;
 
   LimitedDealing(Fragment fragment, Coverage coverage) {
-    this.fragment = fragment;
+
     this.limit = (Limit) fragment.root();
     this.coverage = coverage;
     multipliesRows =
@@ -75,20 +76,40 @@ final class LimitedDealing {
     };
   }
 
-  /** The limit of a piece that starts at a unit now. None may start unless it is above zero. */
-  long allowance(int position, List<OpenPiece> open) {
-    List<OpenPiece> before = open.stream().filter(piece -> piece.position() < position).toList();
-    if (before.stream().anyMatch(piece -> piece.fed) || (lastWasCut && !before.isEmpty())) {
-      return 0;
+  /** Whether a piece may start at a unit now. */
+  boolean mayStart(int position, List<OpenPiece> open) {
+    long lacking = lacking(position, open);
+    return lacking > 0
+        && before(position, open).noneMatch(piece -> piece.fed)
+        && (before(position, open).allMatch(OpenPiece::isExhausted)
+            || (lacking >= AMPLE_ROWS && !multipliesRows));
+  }
+
+  /** Tells each piece its allowance. One that comes after lost units keeps what it has. */
+  void allow(List<OpenPiece> open) {
+    int lost = coverage.peek(Coverage.Line.LOST).map(Unit::position).orElse(Integer.MAX_VALUE);
+    for (OpenPiece piece : open) {
+      int position = piece.position();
+      var now = new Allowance(lacking(position, open), position == coverage.firstUncovered());
+      if (now.last()
+          || (position < lost
+              && before(position, open).noneMatch(earlier -> earlier.fed)
+              && now.exceeds(piece.allowance))) {
+        // Rows that a join has multiplied can make the exact figure less than an earlier one.
+        piece.allowance = new Allowance(Math.max(now.rows(), piece.allowance.rows()), now.last());
+      }
+      piece.placement.raise(piece.allowance);
     }
-    long lacking =
-        limit.count()
-            - coverage.finishedBefore(position).stream().mapToLong(Piece::stagedRows).sum()
-            - before.stream().mapToLong(LimitedDealing::mostRows).sum();
-    return before.stream().allMatch(OpenPiece::isExhausted)
-            || (lacking >= AMPLE_ROWS && !multipliesRows)
-        ? lacking
-        : 0;
+  }
+
+  private long lacking(int position, List<OpenPiece> open) {
+    return limit.count()
+        - coverage.finishedBefore(position).stream().mapToLong(Piece::stagedRows).sum()
+        - before(position, open).mapToLong(LimitedDealing::mostRows).sum();
+  }
+
+  private static Stream<OpenPiece> before(int position, List<OpenPiece> open) {
+    return open.stream().filter(piece -> piece.position() < position);
   }
 
   private static long mostRows(OpenPiece piece) {
@@ -100,26 +121,6 @@ final class LimitedDealing {
 
   private static long givenRows(Report.Task task) {
     return task.rowsByNode().isEmpty() ? 0 : task.rowsByNode().getFirst();
-  }
-
-  /** What a piece that starts with an allowance runs. */
-  Fragment fragment(long allowance) {
-    lastWasCut = false;
-    return new Fragment(
-        fragment.id(),
-        new Limit(limit.input(), 0, allowance),
-        fragment.placement(),
-        fragment.output());
-  }
-
-  /** Whether a piece that has ended, and starts at a unit, counts. */
-  boolean accepts(Piece piece, int position) {
-    boolean counts =
-        !piece.cut()
-            || (coverage.firstUncovered() == position
-                && firstRows() + piece.stagedRows() >= limit.count());
-    lastWasCut |= !counts;
-    return counts;
   }
 
   boolean isComplete() {

@@ -1,9 +1,9 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods.Allowance;
 import dev.lanternfish.tables.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +26,9 @@ final class OpenPiece {
   /** The rows that it had read for its calls when it last asked for a split. */
   long readRows;
 
+  /** Its part of a LIMIT. */
+  Allowance allowance = Allowance.NONE;
+
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;
     this.line = line;
@@ -35,11 +38,6 @@ final class OpenPiece {
   /** That of its first unit. */
   int position() {
     return units.getFirst().position();
-  }
-
-  /** The fragment as this piece runs it. */
-  Fragment fragment() {
-    return placement.tasks.getFirst().fragment();
   }
 
   long rows() {

@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
@@ -101,32 +100,19 @@ final class PieceStage {
             && coverage.finished().stream().mapToLong(Piece::stagedRows).sum() >= wantedRows);
   }
 
-  /** Whether a piece that gave so many rows stopped short of its last. */
-  boolean wasCut(OpenPiece piece, long rows) {
-    return limited != null && rows >= limitOf(piece.fragment().root());
-  }
-
-  /** Takes a piece that has ended well, and says whether it counts. If not, it is done again. */
-  boolean finish(OpenPiece ended, Piece piece) {
-    if (limited != null && !limited.accepts(piece, ended.position())) {
-      coverage.giveBack(ended.units, Coverage.Line.LOST);
-      return false;
-    }
-    coverage.finish(piece);
-    return true;
-  }
-
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
   List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
     breadth.observe(open.stream().flatMap(piece -> piece.report().stream()).toList());
     int alreadyOpen = open.size();
     for (Coverage.Line line : Coverage.Line.values()) {
-      if (coverage.peek(line).isEmpty()) {
+      if (!(coverage.peek(line).orElse(null) instanceof Unit next)) {
         continue;
       }
       ListMultimap<Peer, OpenPiece> lanes = ArrayListMultimap.create();
       open.stream()
           .filter(piece -> piece.line == line && isInLane(piece))
+          // Under a LIMIT, a later piece may be waiting for this one.
+          .filter(piece -> limited == null || piece.position() < next.position())
           .forEach(piece -> lanes.put(piece.placement.node, piece));
       Set<Peer> used = new HashSet<>(lanes.keySet());
       for (Peer node : emptyLanesFirst(nodes, lanes)) {
@@ -140,6 +126,9 @@ final class PieceStage {
         }
       }
     }
+    if (limited != null) {
+      limited.allow(open);
+    }
     return List.copyOf(open.subList(alreadyOpen, open.size()));
   }
 
@@ -148,7 +137,7 @@ final class PieceStage {
     if (coverage.peek(line).orElse(null) instanceof Unit next) {
       return limited == null
           || ((line == Coverage.Line.LOST || coverage.peek(Coverage.Line.LOST).isEmpty())
-              && limited.allowance(next.position(), open) > 0);
+              && limited.mayStart(next.position(), open));
     }
     return false;
   }
@@ -170,11 +159,8 @@ final class PieceStage {
             folder,
             input.buckets,
             readsAhead,
-            lane.isEmpty() ? null : lane.getLast().placement.id);
-    Fragment fragment =
-        limited == null
-            ? input.fragment
-            : limited.fragment(limited.allowance(first.getFirst().position(), open));
+            lane.isEmpty() ? null : lane.getLast().placement.id,
+            limited != null);
     boolean alone =
         input.shape == StageShape.RANGES || input.shape == StageShape.WHOLE || limited != null;
     int tasks =
@@ -197,7 +183,7 @@ final class PieceStage {
                 reserve,
                 splits,
                 node,
-                List.of(new TaskSpec(fragment, size, List.of(), List.of(), spec))),
+                List.of(new TaskSpec(input.fragment, size, List.of(), List.of(), spec))),
             line,
             input.shape == StageShape.ANY_ROWS || limited != null);
     piece.units.addAll(first);

@@ -126,6 +126,11 @@ final class Placement {
     splits.narrow(request);
   }
 
+  /** It has no effect until the node has the tasks, and may be lost, so it must be repeated. */
+  void raise(TaskMethods.Allowance allowance) {
+    statement.node.rpc().call(node, TaskMethods.RAISE, new TaskMethods.Raise(id, allowance));
+  }
+
   /** Asks the node to stop the tasks. If it never hears, their lease or the silence ends them. */
   void stop() {
     if (isLocal()) {

@@ -377,9 +377,11 @@ final class StagedStatement implements Execution {
             task.writtenRows(),
             task.answers(),
             task.failedRows(),
-            stage.wasCut(open, task.files().stream().mapToLong(Split::rows).sum()));
+            open.allowance.last()
+                && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows());
+    stage.coverage.finish(piece);
     storeFailure = null;
-    if (stage.finish(open, piece) && recorder != null) {
+    if (recorder != null) {
       recorder.add(piece);
     }
     if (stage.isComplete()) {

@@ -95,6 +95,10 @@ final class HostedTasks {
     tasks.forEach(task -> task.readAhead().ifPresent(ReadAhead::cutShort));
   }
 
+  void raise(TaskMethods.Allowance allowance) {
+    tasks.getFirst().raise(allowance);
+  }
+
   boolean wasStarted() {
     return started.get();
   }

@@ -14,6 +14,7 @@ import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
@@ -55,6 +56,7 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
   private final TaskEdges edges;
   private final ReadAhead readAhead;
   private final boolean readsAhead;
+  final RisingLimit limit = new RisingLimit();
   private final KeptPages keptOutput = new KeptPages();
 
   /** By identity, since a fragment may read a shared one twice. */
@@ -100,6 +102,9 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
       readAhead.expectWriters(rows.drivers());
       planner.end(rows.then(_ -> new ExchangeSink.ToAll(List.of(readAhead))));
       return Optional.of(new Pipeline(1).then(_ -> new ExchangeSource(readAhead)).alreadyCounted());
+    }
+    if (piece.limited() && node instanceof Limit root) {
+      return Optional.of(planner.gather(planner.plan(root.input())).then(_ -> limit.newOperator()));
     }
     if (node instanceof TableWrite write && piece.readsAhead()) {
       return Optional.of(writeBehind(write, planner));

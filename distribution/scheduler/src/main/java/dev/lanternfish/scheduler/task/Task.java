@@ -32,6 +32,7 @@ import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Report;
+import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,6 +228,10 @@ final class Task {
         counters.waitsForQuota(),
         whole ? requireNonNull(piece).pages() : List.of(),
         whole ? requireNonNull(piece).files() : List.of());
+  }
+
+  void raise(TaskMethods.Allowance allowance) {
+    requireNonNull(piece).limit.raise(allowance);
   }
 
   Optional<ReadAhead> readAhead() {

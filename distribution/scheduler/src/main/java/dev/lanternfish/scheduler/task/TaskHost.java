@@ -55,6 +55,15 @@ public final class TaskHost implements AutoCloseable {
               stop(id);
               return completedFuture(null);
             });
+    node.rpc()
+        .handle(
+            TaskMethods.RAISE,
+            (_, raise) -> {
+              if (hosted.get(raise.assignment()) instanceof HostedTasks tasks) {
+                tasks.raise(raise.allowance());
+              }
+              return completedFuture(null);
+            });
     timer.scheduleWithFixedDelay(this::dropForsaken, 1, 1, SECONDS);
     timer.scheduleWithFixedDelay(drivers::replaceStuckThreads, 100, 100, MILLISECONDS);
     Metrics.gauge("lanternfish.tasks.assignments", hosted, Map::size);
