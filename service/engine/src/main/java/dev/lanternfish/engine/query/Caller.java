@@ -35,9 +35,13 @@ public interface Caller extends Submitter {
     return settings().maxFailureRate();
   }
 
+  default Principal principal() {
+    return Principal.of(definitions(), user());
+  }
+
   @Override
   default boolean isAdministrator() {
-    return Principal.of(definitions(), user()).administrator();
+    return principal().administrator();
   }
 
   /** Where roles, grants and models are read: the newest, whatever snapshot the tables have. */

@@ -36,7 +36,7 @@ final class Provenances {
             Instant.now(),
             activity.id(),
             scope.user(),
-            scope.principal().id(),
+            scope.caller().principal().id(),
             activity.job(),
             rows,
             activity.remarks());

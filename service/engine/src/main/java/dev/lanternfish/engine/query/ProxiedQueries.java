@@ -94,7 +94,7 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
     return new StatementProxies(
         new ProxyStore(scope.services().storage().store()),
         this,
-        () -> scope.user() + "/" + scope.principal().id(),
+        () -> scope.user() + "/" + scope.caller().principal().id(),
         scope.caller().now(),
         remarks);
   }

@@ -145,6 +145,11 @@ final class Refresh implements Submitter, CarryOver {
   }
 
   @Override
+  public boolean isAdministrator() {
+    return scope.caller().isAdministrator();
+  }
+
+  @Override
   public double maxFailureRate() {
     return scope.caller().maxFailureRate();
   }

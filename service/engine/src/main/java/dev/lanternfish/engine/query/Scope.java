@@ -53,8 +53,14 @@ public record Scope(
     return caller.user();
   }
 
+  /** The value of {@code current_user}: the user or, in a refresh, the view's owner. */
+  public String currentUser() {
+    return refreshing().map(view -> view.access().owner()).orElseGet(this::user);
+  }
+
+  /** That of {@link #currentUser}, so a view stores no more of the catalogs than its owner sees. */
   public Principal principal() {
-    return Principal.of(caller.definitions(), user());
+    return Principal.of(caller.definitions(), currentUser());
   }
 
   /**
@@ -165,7 +171,7 @@ public record Scope(
         .allMatch(
             need ->
                 !(need instanceof Need.InView(var _, Need inner))
-                    || inner.isMet(caller.definitions(), principal()));
+                    || inner.isMet(caller.definitions(), caller.principal()));
   }
 
   private ModelSettings.Budget remaining(ModelSettings.Budget budget) {

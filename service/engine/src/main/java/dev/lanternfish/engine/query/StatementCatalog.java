@@ -237,9 +237,7 @@ public final class StatementCatalog implements CatalogView {
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
     return BuiltInTables.find(name).isPresent()
-        || scope
-            .principal()
-            .mayRead(
+        || scope.caller().principal().mayRead(
                 scope.caller().definitions(),
                 new TableName(requireNonNull(name.schema()), name.name()));
   }

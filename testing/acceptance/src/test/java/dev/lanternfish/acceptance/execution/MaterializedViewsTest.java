@@ -182,7 +182,15 @@ class MaterializedViewsTest {
       sql.run("ALTER MATERIALIZED VIEW moved OWNER TO ana");
       assertThatThrownBy(() -> ana.run("REFRESH MATERIALIZED VIEW moved"))
           .hasMessageContaining("tickets");
+
+      ana.run(
+          """
+          CREATE MATERIALIZED VIEW seen AS
+            SELECT user_name FROM system.audit UNION SELECT user_name FROM system.queries
+            UNION SELECT current_user UNION SELECT url FROM system.gateways WHERE url IS NOT NULL""");
+      sql.run("REFRESH MATERIALIZED VIEW seen");
+      assertThat(ana.rows("TABLE seen")).containsExactly(List.of("ana"));
     }
-    sql.run("DROP MATERIALIZED VIEW moved");
+    sql.run("DROP MATERIALIZED VIEW moved, seen");
   }
 }
