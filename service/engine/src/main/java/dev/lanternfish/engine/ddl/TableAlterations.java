@@ -174,17 +174,13 @@ public final class TableAlterations {
         SqlState.FEATURE_NOT_SUPPORTED,
         "alter the type of column " + set.name());
     if (!column(before, set.name()).type().equals(set.type())) {
-      String oldId = columnId(set.name());
+      String firstId = columnId(set.name());
       alterColumn(
           set.name(), c -> new ColumnDefinition(c.name(), set.type(), c.notNull(), c.defaultSql()));
       String newId = columnId(set.name());
       scope.change(
           catalog ->
-              catalog
-                  .get(ColumnRule.KEYSPACE, oldId)
-                  .ifPresent(
-                      rule ->
-                          catalog.put(ColumnRule.KEYSPACE, newId, rule.on(newId, relation.oid()))));
+              ColumnRule.noteNewId(catalog, relation.oid(), firstId, newId));
       new TableRewrites(scope).rewriteAll(before, table());
     }
   }

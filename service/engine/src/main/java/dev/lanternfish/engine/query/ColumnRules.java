@@ -39,13 +39,19 @@ public final class ColumnRules {
     lineage = Suppliers.memoize(() -> new Lineage(query));
   }
 
-  /** The ids of a table's columns, in order. */
+  /** The ids under which the rules of a table's columns are kept, in order. */
   public static List<String> columnIds(Scope scope, RelationEntry table) {
     Storage storage = scope.services().storage();
-    return storage.columnIds(
-        table.body() instanceof RelationEntry.External external
+    return columnIds(scope, table.body() instanceof RelationEntry.External external
             ? storage.files("iceberg", external.location(), Map.of(), ZoneOffset.UTC)
             : scope.transaction().table(table).source());
+  }
+
+  private static List<String> columnIds(Scope scope, ScanSource table) {
+    Draft catalog = scope.caller().definitions();
+    return scope.services().storage().columnIds(table).stream()
+        .map(id -> ColumnRule.firstId(catalog, id))
+        .toList();
   }
 
   /** Fails with 42501, now or when a rule is set, if a call sends a column where it may not go. */
@@ -94,7 +100,7 @@ public final class ColumnRules {
         .map(
             column ->
                 columnIds
-                    .computeIfAbsent(column.source(), scope.services().storage()::columnIds)
+                    .computeIfAbsent(column.source(), source -> columnIds(scope, source))
                     .get(column.position()));
   }
 }

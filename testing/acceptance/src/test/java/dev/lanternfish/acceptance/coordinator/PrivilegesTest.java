@@ -540,4 +540,23 @@ class PrivilegesTest {
     assertFails(admin, "SELECT ai_complete(body, model => 'internal') FROM notes", "42501");
     admin.run("ALTER TABLE notes ALTER body RESET (models); SELECT ai_complete(body) FROM notes");
   }
+
+  @Test
+  void aColumnsRuleBindsWhatItHeldUnderAnEarlierType() throws Exception {
+    admin.run("CREATE TABLE retyped AS SELECT 'b'::varchar(9) AS words");
+    String ask = "SELECT ai_complete(words) FROM retyped";
+    try (Sql earlier = cluster.connect()) {
+      earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE retyped");
+      admin.run(
+          """
+          BEGIN ISOLATION LEVEL REPEATABLE READ;
+          ALTER TABLE retyped ALTER words TYPE varchar(20);
+          ALTER TABLE retyped ALTER words TYPE text;
+          ALTER TABLE retyped ALTER words SET (models = '');
+          COMMIT""");
+      assertFails(admin, ask, "42501");
+      assertFails(earlier, ask, "42501");
+    }
+    admin.run("DROP TABLE retyped");
+  }
 }
