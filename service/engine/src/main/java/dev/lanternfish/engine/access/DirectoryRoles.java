@@ -33,6 +33,10 @@ record DirectoryRoles(long userId, Set<String> roles) {
       catalog.put(Keyspace.ROLES, user, RoleEntry.named(user).withAttributes(true, false, null));
     }
     RoleEntry role = catalog.require(Keyspace.ROLES, user);
+    if (!role.login()) {
+      // It may be a group, whose members would all gain this user's roles.
+      return;
+    }
     Set<String> before =
         catalog
             .get(KEYSPACE, user)

@@ -31,7 +31,7 @@ class LdapTest {
     try (var server = new OpenLdap(cluster.dir().resolve("ldap"));
         LDAPConnection ldap = server.manage();
         Sql admin = cluster.connect()) {
-      for (String user : List.of("ana", "bo", "admin")) {
+      for (String user : List.of("ana", "bo", "admin", "auditors")) {
         ldap.add(
             "dn: cn=" + user + ",dc=test",
             "objectClass: person",
@@ -44,7 +44,7 @@ class LdapTest {
             "dn: cn=" + group + ",dc=test",
             "objectClass: groupOfNames",
             "cn: " + group,
-            "member: cn=ana,dc=test");
+            "member: cn=ana,dc=test", "member: cn=auditors,dc=test");
       }
       assertFails(admin, "ALTER SYSTEM SET ldap_url = 'ldap://directory.invalid'", "22023");
       admin.run(
@@ -65,6 +65,9 @@ class LdapTest {
       assertRefused("ANA", "theirs", "28P01");
       assertRefused("bo", "theirs", "28P01");
       assertRefused("admin", "theirs", "28P01");
+      assertRefused("auditors", "theirs", "28P01");
+      assertThat(admin.rows("SELECT member_of FROM system.users WHERE name = 'auditors'"))
+          .containsExactly(List.of("{}"));
 
       admin.run("GRANT auditors TO ana");
       ldap.delete("cn=Analysts,dc=test");
