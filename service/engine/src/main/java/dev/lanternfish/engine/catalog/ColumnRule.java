@@ -6,7 +6,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The only models that a column's values may be sent to. It is kept under the column's first id, so it follows renames and changes of type, and binds older snapshots too.
+ * The only models that a column's values may be sent to. It is kept under the column's first id, so
+ * it follows renames and changes of type, and binds older snapshots too.
  *
  * @param relation the oid of the column's table
  * @param origin the column that it was set on, for messages

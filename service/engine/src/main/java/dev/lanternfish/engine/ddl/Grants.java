@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
-/** Grants and revokes privileges . */
+/** Grants and revokes privileges. */
 final class Grants {
   private final Scope scope;
 

@@ -178,9 +178,7 @@ public final class TableAlterations {
       alterColumn(
           set.name(), c -> new ColumnDefinition(c.name(), set.type(), c.notNull(), c.defaultSql()));
       String newId = columnId(set.name());
-      scope.change(
-          catalog ->
-              ColumnRule.noteNewId(catalog, relation.oid(), firstId, newId));
+      scope.change(catalog -> ColumnRule.noteNewId(catalog, relation.oid(), firstId, newId));
       new TableRewrites(scope).rewriteAll(before, table());
     }
   }

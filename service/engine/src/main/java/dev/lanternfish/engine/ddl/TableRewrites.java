@@ -31,7 +31,12 @@ final class TableRewrites {
 
   /** Writes all rows anew in a changed table's columns, with their casts, defaults and checks. */
   void rewriteAll(Table before, Table after) {
-    replace(after, before.files(), load(before, after));
+    Query rows = queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
+    List<String> files = before.files();
+    if (!files.isEmpty()) {
+      List<WrittenFile> written = queries.write(rows, after, Map.of());
+      scope.transaction().changeTables().replace(after.name(), files, written);
+    }
   }
 
   void requireNoNulls(RelationEntry relation, String column) {
@@ -45,17 +50,6 @@ final class TableRewrites {
           SqlState.NOT_NULL_VIOLATION,
           "column \"%s\" of relation \"%s\" contains null values"
               .formatted(column, relation.name()));
-    }
-  }
-
-  private Query load(Table before, Table after) {
-    return queries.binder().bindLoad(StatementCatalog.stored(after), before.source()).query();
-  }
-
-  private void replace(Table table, List<String> files, Query rows) {
-    if (!files.isEmpty()) {
-      List<WrittenFile> written = queries.write(rows, table, Map.of());
-      scope.transaction().changeTables().replace(table.name(), files, written);
     }
   }
 }

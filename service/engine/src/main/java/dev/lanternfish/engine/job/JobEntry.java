@@ -9,6 +9,8 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.net.Peer;
 import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,11 @@ public record JobEntry(
         null);
   }
 
+  /** The jobs, after the earlier runs of schedules. */
+  static Stream<JobEntry> allRuns(Draft catalog) {
+    return Stream.concat(catalog.list(Schedule.RUNS).stream(), catalog.list(KEYSPACE).stream());
+  }
+
   boolean isRunning() {
     return state == State.RUNNING;
   }
@@ -63,11 +70,12 @@ public record JobEntry(
   }
 
   /** The job as it stands, for a run that started from this entry, unless that has lost it. */
+  Optional<JobEntry> held(Draft catalog) {
+    return catalog.get(KEYSPACE, name).filter(now -> now.isHeldBy(this));
+  }
+
   JobEntry requireHeld(Draft catalog) {
-    return catalog
-        .get(KEYSPACE, name)
-        .filter(now -> now.isHeldBy(this))
-        .orElseThrow(JobEntry::superseded);
+    return held(catalog).orElseThrow(JobEntry::superseded);
   }
 
   static SqlException superseded() {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Metrics of jobs. They need no login, so a job goes by its query id and not by its name. */
 public final class JobMeters {
@@ -41,10 +40,7 @@ public final class JobMeters {
 
   /** The jobs of the whole cluster. */
   public void count(Draft catalog) {
-    List<JobEntry> all =
-        Stream.concat(
-                catalog.list(Schedule.RUNS).stream(), catalog.list(JobEntry.KEYSPACE).stream())
-            .toList();
+    List<JobEntry> all = JobEntry.allRuns(catalog).toList();
     Map<Tags, Long> counts = new HashMap<>();
     for (JobEntry.State state : JobEntry.State.values()) {
       counts.put(

@@ -20,7 +20,6 @@ import dev.lanternfish.scheduler.protocol.Failure;
 import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -198,7 +197,7 @@ final class JobRun {
           saveProgress(catalog, 0);
           catalog.apply(latest -> Claim.release(job.name(), latest));
           if (!again) {
-            held(catalog)
+            job.held(catalog)
                 .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.stoppedBy(error)));
           }
         };
@@ -215,9 +214,5 @@ final class JobRun {
       case SERIALIZATION_FAILURE -> !(error instanceof ConflictException);
       default -> error instanceof PeerLostException;
     };
-  }
-
-  private Optional<JobEntry> held(Draft catalog) {
-    return catalog.get(JobEntry.KEYSPACE, job.name()).filter(now -> now.isHeldBy(job));
   }
 }

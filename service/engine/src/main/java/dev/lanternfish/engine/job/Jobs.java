@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -161,8 +160,7 @@ public final class Jobs {
         .forEach(claim -> live.put(claim.queryId(), claim.progress()));
     Principal viewer = scope.principal();
     var catalog = new Draft(scope.services().catalog().cached());
-    return Stream.concat(
-            catalog.list(Schedule.RUNS).stream(), catalog.list(JobEntry.KEYSPACE).stream())
+    return JobEntry.allRuns(catalog)
         .filter(job -> viewer.oversees(job.user()))
         .map(
             job ->
@@ -210,7 +208,7 @@ public final class Jobs {
     }
     var catalog = new Draft(services.catalog().cached());
     // The last run may have ended the job since it was listed.
-    if (catalog.get(JobEntry.KEYSPACE, job.name()).filter(now -> now.isHeldBy(job)).isPresent()) {
+    if (job.held(catalog).isPresent()) {
 
       runs.put(
           job.name(),
@@ -227,9 +225,7 @@ public final class Jobs {
     Peer self = services.coordinators().self();
     Edit take =
         catalog ->
-            catalog
-                .get(JobEntry.KEYSPACE, seen.name())
-                .filter(now -> now.isHeldBy(seen))
+            seen.held(catalog)
                 .map(now -> now.withProgress(seen.progress()).runningOn(self))
                 .ifPresent(taken -> catalog.put(JobEntry.KEYSPACE, taken.name(), taken));
     services.catalog().commit(take::changeOf);
@@ -256,8 +252,7 @@ public final class Jobs {
   }
 
   private JobEntry[] running() {
-    return runs.values().stream()
-        .filter(JobRun::isAlive)
+    return liveRuns().stream()
         .map(run -> run.job().withProgress(run.progress()))
         .toArray(JobEntry[]::new);
   }

@@ -42,7 +42,9 @@ public final class ColumnRules {
   /** The ids under which the rules of a table's columns are kept, in order. */
   public static List<String> columnIds(Scope scope, RelationEntry table) {
     Storage storage = scope.services().storage();
-    return columnIds(scope, table.body() instanceof RelationEntry.External external
+    return columnIds(
+        scope,
+        table.body() instanceof RelationEntry.External external
             ? storage.files("iceberg", external.location(), Map.of(), ZoneOffset.UTC)
             : scope.transaction().table(table).source());
   }

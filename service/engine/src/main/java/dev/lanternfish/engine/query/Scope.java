@@ -69,7 +69,7 @@ public record Scope(
    */
   public void require(Need need) {
     Draft definitions = caller.definitions();
-    Principal principal = Principal.of(definitions, user());
+    Principal principal = caller.principal();
     if (!need.isMet(definitions, principal)) {
       // For the record of the refusal.
       activity.need(need);

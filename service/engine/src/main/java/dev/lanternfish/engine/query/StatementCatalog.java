@@ -237,7 +237,10 @@ public final class StatementCatalog implements CatalogView {
   public boolean isOpenToUser(Relation.Table table) {
     QualifiedName name = table.name();
     return BuiltInTables.find(name).isPresent()
-        || scope.caller().principal().mayRead(
+        || scope
+            .caller()
+            .principal()
+            .mayRead(
                 scope.caller().definitions(),
                 new TableName(requireNonNull(name.schema()), name.name()));
   }

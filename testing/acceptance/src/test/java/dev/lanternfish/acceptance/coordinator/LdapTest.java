@@ -44,7 +44,8 @@ class LdapTest {
             "dn: cn=" + group + ",dc=test",
             "objectClass: groupOfNames",
             "cn: " + group,
-            "member: cn=ana,dc=test", "member: cn=auditors,dc=test");
+            "member: cn=ana,dc=test",
+            "member: cn=auditors,dc=test");
       }
       assertFails(admin, "ALTER SYSTEM SET ldap_url = 'ldap://directory.invalid'", "22023");
       admin.run(
