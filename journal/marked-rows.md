@@ -16,6 +16,8 @@ Merging their marks would be right for blind deletes, and was left out.
 
 A split carries its delete file's name, and a piece's identity is a hash of its splits, so jobs and materialized views needed nothing.
 
+The same `UPDATE` now takes 0.6 s. It was not timed on a larger table, but it writes 20 delete files and 20 rows whatever the size.
+
 ## What needed work
 
 - A delete file holds its data file's absolute location. A restore that only copied it would bring the rows back, silently. It writes each again.
