@@ -112,6 +112,8 @@ SELECT id, (SELECT count(*) FROM edges) FROM sales WHERE false
 -- Totals of partitions, distinct values and percentiles.
 SELECT id, sum(amount::numeric) OVER (PARTITION BY nullif(shop, 3)), count(*) FILTER (WHERE id > 9) OVER (), max(note) OVER (PARTITION BY shop % 2, id % 3) FROM sales ORDER BY id LIMIT 30
 SELECT nullif(shop, 3), count(*), count(DISTINCT id % 7), sum(DISTINCT id % 7), count(DISTINCT note) FILTER (WHERE id < 50), min(note), count(DISTINCT 1) FILTER (WHERE shop = 1) FROM sales GROUP BY 1
+SELECT nullif(shop, 3), count(*), count(DISTINCT id % 7), count(DISTINCT note) FILTER (WHERE id < 50), min(note) FROM sales WHERE note LIKE '%1' GROUP BY 1
+SELECT count(*), count(DISTINCT shop), sum(DISTINCT id), max(id) FROM sales WHERE note < 'a'
 SELECT count(*), count(DISTINCT shop), sum(DISTINCT id), max(id) FROM sales WHERE note LIKE 'none%'
 SELECT count(DISTINCT shop), count(DISTINCT nullif(id % 9, 0)), grouping(shop) FROM sales GROUP BY ROLLUP (shop)
 SELECT shop, percentile_cont(ARRAY[0.9, NULL, 0, 0.33, 1]) WITHIN GROUP (ORDER BY nullif(id % 977 - 400, 0) / 4.0::float8), percentile_disc(0.3) WITHIN GROUP (ORDER BY id DESC), percentile_disc(shop / 20.0) WITHIN GROUP (ORDER BY id % 3) FILTER (WHERE shop > 2 AND shop < 18) FROM sales GROUP BY shop

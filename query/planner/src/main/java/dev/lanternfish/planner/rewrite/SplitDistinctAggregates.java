@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.Functions;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -24,7 +26,8 @@ import java.util.stream.IntStream;
 
 /**
  * Computes {@code count(DISTINCT x)} and its like over a GROUP BY x, which the workers can share.
- * Beside other calls, and in a few large groups, each distinct value gets a grouping set.
+ * Beside other calls, and in a few large groups, each distinct value gets a reading of its own, and
+ * the results are joined. If the rows are dear to read, it gets a grouping set instead.
  *
  * <pre>
  * Aggregate count(DISTINCT x), sum(y)     Aggregate count(x), any_value(s) in set 0
@@ -60,7 +63,50 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
             && Rels.terms(aggregate).stream().noneMatch(Terms::isVolatile)
             && estimator.of(aggregate.input()).rows() > smallRows
             && estimator.of(aggregate).rows() <= FEW_GROUPS;
-    return pays ? splitBySets(aggregate) : aggregate;
+    if (!pays) {
+      return aggregate;
+    }
+    return isCheapToRead(aggregate.input()) ? splitByReadings(aggregate) : splitBySets(aggregate);
+  }
+
+  private static boolean isCheapToRead(Rel rel) {
+    return rel instanceof Rel.Scan scan
+        ? scan.source() instanceof ScanSource.Table
+        : (rel instanceof Rel.Filter || rel instanceof Rel.Compute)
+            && Rels.terms(rel).stream().allMatch(Terms::cannotFail)
+            && isCheapToRead(((Rel.Unary) rel).input());
+  }
+
+  private static Term valueOf(Rel.AggregateValue distinct) {
+    Term argument = distinct.arguments().getFirst();
+    return distinct.filter() == null ? argument : Logic.when(distinct.filter(), argument);
+  }
+
+  private static Rel splitByReadings(Rel.Aggregate whole) {
+    Map<List<Term>, List<Rel.AggregateValue>> byValue = new LinkedHashMap<>();
+    for (Rel.AggregateValue call : whole.calls()) {
+      byValue
+          .computeIfAbsent(
+              call.distinct() ? List.of(valueOf(call)) : List.of(), _ -> new ArrayList<>())
+          .add(call);
+    }
+    Rel joined = null;
+    for (Map.Entry<List<Term>, List<Rel.AggregateValue>> part : byValue.entrySet()) {
+      List<Assignment> keys = new ArrayList<>();
+      List<Term> same = new ArrayList<>();
+      for (Assignment key : whole.keys()) {
+        keys.add(joined == null ? key : new Assignment(key.variable().fresh(), key.value()));
+        same.add(Logic.notDistinct(key.variable(), keys.getLast().variable()));
+      }
+      Map<Variable, Variable> renamed = new HashMap<>();
+      Rel rows = Rels.copy(whole.input(), renamed);
+      Rel.Aggregate own =
+          (Rel.Aggregate) Rels.substitute(new Rel.Aggregate(rows, keys, part.getValue()), renamed);
+      Rel groups = part.getKey().isEmpty() ? own : split(own);
+      joined =
+          joined == null ? groups : new Rel.Join(JoinKind.INNER, joined, groups, Logic.and(same));
+    }
+    return requireNonNull(joined);
   }
 
   /** Whether it needs only the distinct values that are not NULL. */
@@ -88,8 +134,7 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
     Map<Term, Variable> grouped = new HashMap<>();
     for (Rel.AggregateValue call : empty.aggregate().calls()) {
       if (call.distinct()) {
-        Term argument = call.arguments().getFirst();
-        Term value = call.filter() == null ? argument : Logic.when(call.filter(), argument);
+        Term value = valueOf(call);
         if (!values.containsKey(value)) {
           Assignment key = Assignment.of("distinct_value", value);
           values.put(value, key);
@@ -134,8 +179,7 @@ public record SplitDistinctAggregates(Estimator estimator, long smallRows) {
   }
 
   private static Rel split(Rel.Aggregate aggregate) {
-    Assignment value =
-        Assignment.of("distinct_value", aggregate.calls().getFirst().arguments().getFirst());
+    Assignment value = Assignment.of("distinct_value", valueOf(aggregate.calls().getFirst()));
     List<Assignment> innerKeys = new ArrayList<>();
     List<Assignment> outerKeys = new ArrayList<>();
     for (Assignment key : aggregate.keys()) {
