@@ -42,12 +42,21 @@ public final class Schedules {
             .toList();
   }
 
+  /** One that cannot start for now stays due, and its error is thrown after the others' turns. */
   public void startDueRuns(Instant now) {
+    SqlException trouble = null;
     var catalog = new Draft(services.catalog().cached());
     for (Schedule schedule : catalog.list(Schedule.KEYSPACE)) {
       if (isDue(catalog, schedule, now) && jobs.runningJobs().size() < Jobs.MAX_RUNNING) {
-        start(schedule, now);
+        try {
+          start(schedule, now);
+        } catch (SqlException e) {
+          trouble = e;
+        }
       }
+    }
+    if (trouble != null) {
+      throw trouble;
     }
   }
 

@@ -8,10 +8,14 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +29,18 @@ class SchedulesTest {
   private static final String SUBMIT =
       "SUBMIT JOB nightly SCHEDULE '0 2 * * *' AS INSERT INTO digest SELECT generate_series(1, 9)";
 
-  private final InMemoryStore store = new InMemoryStore();
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          if (silent.contains(key)) {
+            throw StoreException.unclear("no answer", null);
+          }
+          return super.get(key);
+        }
+      };
+
   @AutoClose private final ScriptedCoordinator first = new ScriptedCoordinator("first", store);
   @AutoClose private final ScriptedCoordinator second = new ScriptedCoordinator("second", store);
   private Instant firstTick;
@@ -110,6 +125,21 @@ class SchedulesTest {
     finish(first.nextPlan());
 
     assertThat(runs()).containsExactly(JobEntry.State.FAILED, JobEntry.State.COMMITTED);
+  }
+
+  @Test
+  void aRunWhoseTableDoesNotAnswerStaysDueAndHoldsUpNoOther() throws Exception {
+    store.list("tables/").forEach(file -> silent.add(file.key()));
+    first.run("CREATE TABLE other (id int)");
+    first.run(SUBMIT.replace("nightly", "other").replace("digest", "other"));
+
+    assertThatThrownBy(() -> second.tick(night(1))).hasMessageContaining("no answer");
+    assertThat(second.job("other").isRunning()).isTrue();
+    assertThat(runs()).isEmpty();
+
+    silent.clear();
+    second.tick(night(1));
+    assertThat(runs()).containsExactly(JobEntry.State.RUNNING);
   }
 
   @Test
