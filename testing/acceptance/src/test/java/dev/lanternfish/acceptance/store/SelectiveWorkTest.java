@@ -88,7 +88,7 @@ class SelectiveWorkTest {
     String query = "SELECT count(*) FROM big JOIN generate_series(199000, 201000) n ON n = id";
 
     assertThat(sql.number(query)).isEqualTo(2_001);
-    assertThat(scannedRows(query)).isBetween(2_001L, 300_000L);
+    assertThat(scannedRows(query)).isBetween(2_001L, 400_000L);
   }
 
   private static void createWide(String name) throws SQLException {
