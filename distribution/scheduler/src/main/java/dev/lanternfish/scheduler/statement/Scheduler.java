@@ -2,6 +2,8 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.core.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
@@ -14,6 +16,7 @@ import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.task.TaskHost;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,10 +24,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the plans of one coordinator. */
 public final class Scheduler implements StatementRunner {
+  /** How many assignments a worker may have before small statements prefer the next. */
+  private static final int LIGHT_LOAD = 4;
+
   final TaskHost host;
   final Map<Long, Placement> placements = new ConcurrentHashMap<>();
 
   final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
+
+  private final Seniority seniority = new Seniority();
 
   private final Map<List<Object>, AdmissionLine> lines = new ConcurrentHashMap<>();
 
@@ -78,6 +86,15 @@ public final class Scheduler implements StatementRunner {
     String user = reserve == Reserve.CURSOR ? statement.context.user() : "";
     return lines.computeIfAbsent(
         List.of(statement.callsModels(), reserve, user), _ -> new AdmissionLine());
+  }
+
+  /** The workers in the order in which a small statement that calls models should take them. */
+  List<Peer> forFewCalls(List<Peer> workers) {
+    Multiset<Peer> load = HashMultiset.create();
+    placements.values().forEach(placement -> load.add(placement.node));
+    return seniority.sort(workers).stream()
+        .sorted(Comparator.comparingInt(worker -> load.count(worker) / LIGHT_LOAD))
+        .toList();
   }
 
   long nextId() {

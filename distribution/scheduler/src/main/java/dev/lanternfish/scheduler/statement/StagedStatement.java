@@ -295,7 +295,7 @@ final class StagedStatement implements Execution {
         input.fragment.placement() == Fragment.Placement.COORDINATOR
                 && input.shape != StageShape.KEY_RANGES
             ? List.of(statement.node.rpc().self())
-            : statement.workers.usable();
+            : statement.workers.bySeniority();
     return nodes.stream().filter(node -> !restingUntilNanos.containsKey(node)).toList();
   }
 

@@ -140,7 +140,14 @@ final class StreamingStatement implements Execution {
   /** Null if some node had no room. */
   private @Nullable Attempt tryAttempt() {
     statement.checkCancelled();
-    Attempt tried = new Attempt(statement, reserve, Layout.of(statement, awaitWorkers()));
+    List<Peer> workers = awaitWorkers();
+    // One that was refused tries workers at random, since others may have room.
+    if (!queued
+        && statement.callsModels()
+        && (reserve == Reserve.SMALL || reserve == Reserve.ADMINISTRATOR)) {
+      workers = statement.scheduler.forFewCalls(workers);
+    }
+    Attempt tried = new Attempt(statement, reserve, Layout.of(statement, workers));
     if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
       return null;
     }

@@ -27,6 +27,7 @@ final class Workers {
   }
 
   private final Membership membership;
+  private final Seniority seniority = new Seniority();
   private final Map<Peer, Blame> blamedByAll;
   private final Map<Peer, Blame> blamed = new ConcurrentHashMap<>();
 
@@ -49,6 +50,11 @@ final class Workers {
     }
     Collections.shuffle(usable);
     return usable;
+  }
+
+  /** The same, in an order that lasts for this statement. */
+  List<Peer> bySeniority() {
+    return seniority.sort(usable());
   }
 
   private boolean isBlamed(Peer peer, boolean desperate) {
