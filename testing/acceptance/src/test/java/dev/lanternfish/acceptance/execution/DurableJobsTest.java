@@ -16,7 +16,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
-import java.nio.file.Path;
+import dev.lanternfish.tables.Transaction;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -248,7 +248,7 @@ class DurableJobsTest {
               + part
               + ", 299999, 3) i");
     }
-    List<Path> before = dataFiles();
+
     sql.run(
         "SUBMIT JOB sorted AS CREATE TABLE sorted AS SELECT * FROM shuffled ORDER BY kind DESC, size NULLS FIRST");
     sql.run("WAIT FOR JOB sorted");
@@ -257,8 +257,7 @@ class DurableJobsTest {
         .containsExactly(List.of("300000", "300000"));
     String rank = "(4 - coalesce(kind, '4')::int) * 10000 + coalesce(size + 1, 0)::int";
     List<String> ranges =
-        dataFiles().stream()
-            .filter(file -> !before.contains(file))
+        dataFiles("sorted").stream()
             .map(
                 file ->
                     "SELECT min(%1$s), max(%1$s) FROM read_parquet('%2$s')".formatted(rank, file))
@@ -269,14 +268,11 @@ class DurableJobsTest {
         .isSortedAccordingTo(Comparator.comparingInt(end -> end));
   }
 
-  private static List<Path> dataFiles() {
-    Path root = cluster.dir().resolve("store");
-    try (ObjectStore store = new DirectoryStore(root)) {
-      return store.list("tables/").stream()
-          .map(ObjectStore.Listed::key)
-          .filter(key -> key.endsWith(".parquet"))
-          .map(root::resolve)
-          .toList();
+  private static List<String> dataFiles(String table) {
+    try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"));
+        Storage storage = new Storage(store, S3Settings.NONE);
+        Transaction reading = new Tables(storage, new Catalog(store)).begin()) {
+      return reading.table(new TableName("public", table)).orElseThrow().files();
     }
   }
 
