@@ -52,7 +52,7 @@ public final class AnswerIdentity {
   }
 
   private static int originalCap(Model.Origin origin, Question question) {
-    if (origin.maxOutputTokens() > 0 || origin.equals(Model.Origin.NONE)) {
+    if (origin.maxOutputTokens() > 0 || origin.url().isEmpty()) {
       return origin.maxOutputTokens();
     }
     return switch (question.function()) {

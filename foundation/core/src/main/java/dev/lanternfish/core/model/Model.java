@@ -74,7 +74,12 @@ public record Model(
    * was not, so answers of that size keep their keys.
    */
   public record Origin(String url, int maxOutputTokens, int packRows, long generation) {
-    public static final Origin NONE = new Origin("", 0, 1, 0);
+    public static final Origin NONE = ofNew(0);
+
+    /** For a model that was made in a later format, with its first generation. */
+    public static Origin ofNew(long generation) {
+      return new Origin("", 0, 1, generation);
+    }
   }
 
   /** With the defaults of CREATE MODEL for the other options. */

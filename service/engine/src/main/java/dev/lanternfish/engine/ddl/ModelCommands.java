@@ -16,6 +16,7 @@ import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Scope;
+import dev.lanternfish.engine.query.ViewFiles;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.ModelStatement;
@@ -152,13 +153,14 @@ public final class ModelCommands {
 
   private String createModel(CreateModel create) {
     if (!scope.skipsExisting(create.ifNotExists(), Keyspace.MODELS, create.name())) {
+      long generation = newGeneration();
       var model =
           new ModelEntry(
               create.name(),
               create.options(),
               false,
-              newGeneration(),
-              Model.Origin.NONE,
+              generation,
+              Model.Origin.ofNew(generation),
               Access.ownedBy(scope.user()));
       scope.change(
           catalog ->
@@ -225,6 +227,7 @@ public final class ModelCommands {
             catalog.remove(Keyspace.MODELS, drop.name());
           });
       eraseAfterCommit(entry);
+      ViewFiles.keptByViews(entry, scope.catalog()).forEach(this::eraseAfterCommit);
       if (entry.defaultOfKind() && !ModelEntry.ofKind(scope.catalog(), kind).isEmpty()) {
         notice(
             "there is no default %s model now; choose one with ALTER MODEL ... SET DEFAULT"
@@ -255,10 +258,13 @@ public final class ModelCommands {
   }
 
   private void eraseAfterCommit(ModelEntry entry) {
-    Model retired = entry.resolve(scope.catalog());
-    scope.transaction().afterCommit(_ -> scope.services().calls().erase(retired));
+    eraseAfterCommit(entry.resolve(scope.catalog()));
     ProxyStore proxies = new ProxyStore(scope.services().storage().store());
     scope.transaction().afterCommit(_ -> proxies.collect(scope.services().catalog()));
+  }
+
+  private void eraseAfterCommit(Model retired) {
+    scope.transaction().afterCommit(_ -> scope.services().calls().erase(retired));
   }
 
   /** Random, so that a model never finds the answers of a dropped one with its name. */

@@ -69,7 +69,15 @@ public final class ViewFiles {
 
   /** A model whose answers also go to a view's own generation, where they do not expire. */
   static Model keepingAnswers(Model model, long generation) {
-    return model.keepingIn(new Model.Cache(generation, FOR_EVER));
+    // A new model with a dropped one's name must not get the generation that was erased with that.
+    return model.keepingIn(new Model.Cache(generation ^ model.origin().generation(), FOR_EVER));
+  }
+
+  /** The model as each view, living or lately dropped, may have used it. */
+  public static List<Model> keptByViews(ModelEntry model, Draft catalog) {
+    return catalog.list(Answers.KEYSPACE).stream()
+        .map(answers -> keepingAnswers(model.resolve(catalog), answers.generation()))
+        .toList();
   }
 
   long claimAnswers(QualifiedName view) {

@@ -145,6 +145,26 @@ class ModelDefinitionsTest {
   }
 
   @Test
+  void droppingAModelErasesWhatViewsKeptAndItsSuccessorKeepsAgain() throws Exception {
+    long before = vectorSpaces();
+    for (int life = 0; life < 2; life++) {
+      sql.run("CREATE MODEL viewed WITH (gateway = 'main', kind = 'embedding')");
+      String create = "CREATE MATERIALIZED VIEW kept AS SELECT ai_embed('a', model => 'viewed')";
+      long arrivals = arrivals();
+      sql.run(create);
+      assertThat(arrivals()).isGreaterThan(arrivals);
+
+      arrivals = arrivals();
+      sql.run("CLEAR MODEL CACHE FOR MODEL viewed; DROP MATERIALIZED VIEW kept");
+      sql.run(create);
+      assertThat(arrivals()).isEqualTo(arrivals);
+
+      sql.run("DROP MATERIALIZED VIEW kept; DROP MODEL viewed");
+      assertThat(vectorSpaces()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void aKeyFileIsReadAgain() throws Exception {
     Path file = cluster.dir().resolve("key");
     sql.run(
