@@ -2,18 +2,19 @@
 
 The targets were 1.5 times PostgreSQL for patterns and jsonb, 3 times DuckDB for windows, percentiles, distinct counts and text files, and 5 times
 PostgreSQL for inserts from Python. `lanternfish bench everyday` was written first. The figures here are single runs on four cores of a busy machine, with
-a million tickets; [the benchmarks](../docs/sql-benchmarks.md#everyday-sql) have steadier ones.
+a million tickets; [the benchmarks](../docs/sql-benchmarks.md#everyday-sql) have the ratios.
 
 | Work | Before | After | Change |
 |---|--:|--:|---|
-| `read_json`, one file of 756 MB | 14.0 s | 1.3 to 1.7 s | ranges; no tree; jsonb normalized straight from the parser; a parser on bytes |
-| `read_csv` | 4.5 s | 1.2 to 1.5 s | ranges |
+| `read_json`, one file of 756 MB | 14.0 s | 1.3 to 2.0 s | ranges; no tree; jsonb normalized straight from the parser; a parser on bytes |
+| `read_csv` | 4.5 s | 1.2 to 2.1 s | ranges |
 | a median | 629 ms | 102 ms | quickselect, with the sort kept for when memory is refused |
 | `sum() OVER (PARTITION BY ...)` | 315 ms | 56 ms | an aggregate joined back to a second scan |
 | a moving maximum; a trailing average | 1,350; 1,804 ms | 259; 484 ms | rows are taken out of the aggregate |
 | `row_number`; `lag` | 346; 294 ms | 169; 191 ms | a radix sort, in which text with few values is ranked first |
-| three distinct counts | 539 ms | 388 ms | a grouping set for each, which all workers share |
-| `executemany` of 20,000 rows | 3.4 s | 1.6 s | catalog entries and table schemas are decoded once |
+| three distinct counts | 539 ms | 175 to 244 ms | a reading of the table for each, joined. A grouping set for each gave 388 ms, and is kept for inputs that are dear to read |
+| `regexp_replace`; `?\|` with `#>>` | 1,889; 550 ms | 1,375; 251 ms | both work on the stored bytes. Trimming the code on strings first had gained little |
+| `executemany` of 20,000 rows | 3.4 s | 1.5 to 2.6 s | catalog entries and table schemas are decoded once |
 
 We had expected inserts to be bound by binding. Half of their time was Jackson, decoding the same role, schema and table for each statement.
 What is left is spread thin over binding, privileges and the audit record. Remembering a bound statement would remove a fifth of it, and would have

@@ -23,4 +23,4 @@ A float sum over a sliding frame was added up afresh for each row, to round as P
 average quadratic. Frames of 256 rows or more now combine partial sums, so their last digits can differ.
 
 `read_csv` and `read_json` were profiled and left alone. A quarter of the time goes to decoding UTF-8 and encoding it
-again, and the rest is spread thin. The gap needs a reader on bytes that can split one file among workers.
+again, and the rest is spread thin. The gap needs a reader on bytes that can split one file among workers. [Everyday speed](everyday-speed.md) goes on from here.

@@ -23,6 +23,7 @@ rows could not be dealt out by any one key, so one side would go to every worker
 - An inner join is a union of its arms, each without the pairs of those before it. Arms such as `a IS NULL`, which test one side, become filters.
 - `EXISTS` is one mark for each arm. Making the pairs would be quadratic again where an arm's key has few values.
 - A left join numbers its rows, finds the pairs, and joins them back.
+- A key with few values beside the `OR`, such as a tenant's, counts as none. We had missed that, and found it by trying two dozen queries on 200,000 rows.
 - A correlated `NOT IN` keeps its correlation as a key in each of the three joins that an uncorrelated one had already.
 
 With `small_table_rows = 0` these rules apply to any size, so the random queries that are compared with PostgreSQL reach them.
@@ -39,3 +40,6 @@ ours grew more, or passed 5 s, for 10 of those. We had expected joins; most were
 | A constant `IN` a subquery, asked for each row | 1 | asked once |
 | A subquery that reads a table for each outer row, but whose value, or `HAVING`, depends on the outer row alone | 4 | unchanged |
 | An `OR` with an arm that most rows pass | 1 | unchanged: the join's own result is quadratic |
+
+A fresh seed then gave 3 of 239. All three have a subquery that is correlated with no equality. PostgreSQL runs it row by row, and stops at a first match
+or never reaches it; a join with the distinct outer values makes every pair. That kind is open.
