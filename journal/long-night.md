@@ -37,7 +37,7 @@ The log also showed look-ups queueing for up to 3 s behind answers that were bei
 A successor waited 9 s for the old owners' leases: 6 s for a hold that the old keeper might still have, then delivery and a window. But a new process at an owner's address proves that owner dead, and
 the dead hold no lease. Its permits now come back after 3 s; the simulation loses 3.8 s where it lost 9.5, and 8,700 further schedules kept the quota.
 
-That did not meet the aim of 15 s, because the wait moved to the load. Of 35 s lost at 36 million rows, 8 were JVMs starting, and for 27 the rate stayed under 10%. I did not log that run. In the first, the
+That did not meet the aim of 15 s, because the wait moved to the load. Of 35 s lost at 35 million rows, 8 were JVMs starting, and for 27 the rate stayed under 10%. I did not log that run. In the first, the
 same stretch was the index load, bound by the store. After eleven kills most segments hold some shards of several owners, so each owner again reads most of them. An index that is merged by shard in the store,
 so that an owner reads only its own few files, is the next thing to try.
 
@@ -63,3 +63,5 @@ as long as it had run before the cut, which is never worse than twice the best c
 ## Found on the way
 
 Putting a job's staged files into the damage test hung it. A file that was cut short gave an I/O error, which a job takes for a passing fault: 200 tries on a directory, and on S3, by the code, for ever. It is now damage.
+
+A job's progress went back once, from 78.0% to 77.3%, just after a store node was destroyed. A holder that cannot read the catalog stops claiming its jobs, and `system.jobs` took its figures from those claims. It now asks for them apart.
