@@ -148,6 +148,8 @@ final class Rig implements AutoCloseable {
     }
     for (int attempt = 1; ; attempt++) {
       try (Sql sql = connect()) {
+        // A power cut leaves the connection open. A live one carries notices of the progress.
+        sql.connection().setNetworkTimeout(Runnable::run, 60_000);
         sql.run("WAIT FOR JOB " + table);
         return Duration.ofNanos(System.nanoTime() - start);
       } catch (SQLException e) {
