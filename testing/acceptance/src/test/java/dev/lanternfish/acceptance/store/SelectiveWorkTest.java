@@ -88,7 +88,9 @@ class SelectiveWorkTest {
     String query = "SELECT count(*) FROM big JOIN generate_series(199000, 201000) n ON n = id";
 
     assertThat(sql.number(query)).isEqualTo(2_001);
-    assertThat(scannedRows(query)).isBetween(2_001L, 400_000L);
+    assertThat(scannedRows(query))
+        .isEqualTo(scannedRows("SELECT count(*) FROM big WHERE id BETWEEN 199000 AND 201000"))
+        .isBetween(2_001L, 400_000L);
   }
 
   private static void createWide(String name) throws SQLException {
