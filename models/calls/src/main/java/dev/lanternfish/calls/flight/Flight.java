@@ -95,7 +95,10 @@ final class Flight {
     if (interest == null) {
       interest = new Interest(site, prompt);
       interests.add(interest);
+      // The waiter goes first, since the store may say at once that the look-up is held.
+      interest.waiters.add(waiter);
       site.outcomes().lookUp(key, prompt.question(), interest, site.queue().backlog());
+      return interest;
     }
     interest.waiters.add(waiter);
     if (interest.state() != Call.State.NEW && interest.state() != Call.State.QUEUED) {
@@ -193,6 +196,11 @@ final class Flight {
 
     void hurry() {
       site.queue().hurry(this);
+    }
+
+    @Override
+    public Precedent precedent() {
+      return site.precedent();
     }
 
     @Override
@@ -305,7 +313,7 @@ final class Flight {
       if (over) {
         return;
       }
-      site.outcomes().store(key, prompt().question(), answer);
+      site.outcomes().store(key, prompt().question(), site.precedent(), answer);
       value = answer;
       finish();
       for (int i = interests.size() - 1; i >= 0; i--) {

@@ -38,9 +38,6 @@ final class Outcomes implements Flusher.Flushable {
   /** A replay needs the statement's own answers, even of a model whose cache_ttl is zero. */
   private static final long SHORTEST_KEEP_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-  /** A question is marked as answered in so many of the shards that its first values fall in. */
-  private static final int QUESTION_MARKS = 4;
-
   private static final int FIRST_SEARCHES = 256;
   private static final int MOST_SEARCHES = 16_384;
   private static final byte[] MARK = {1};
@@ -49,6 +46,8 @@ final class Outcomes implements Flusher.Flushable {
 
   /** Hears once what the store has. */
   interface Reader {
+    Precedent precedent();
+
     void found(Result result, Frame.Source source);
 
     void missed();
@@ -71,8 +70,6 @@ final class Outcomes implements Flusher.Flushable {
   private final long startedAtMillis;
   private final Deque<Search> held = new ArrayDeque<>();
   private @Nullable VectorSpace vectorSpace;
-  private int questionMarks;
-  private boolean sawValue;
   private int queued;
   private int searching;
   private int mostSearching = FIRST_SEARCHES;
@@ -195,10 +192,11 @@ final class Outcomes implements Flusher.Flushable {
                     }));
   }
 
-  void store(CallKey key, Question question, Result.Value value) {
-    keep(key, question, value);
+  void store(CallKey key, Question question, Precedent precedent, Result.Value value) {
+    boolean mark = precedent.stored();
+    keep(key, question, value, mark);
     if (common != null) {
-      common.keep(keyOn(common, key), question, value);
+      common.keep(keyOn(common, key), question, value, mark);
     }
   }
 
@@ -206,11 +204,9 @@ final class Outcomes implements Flusher.Flushable {
     return other.shelf.turn(shelf.turn(key, salt), salt);
   }
 
-  private void keep(CallKey key, Question question, Result.Value value) {
+  private void keep(CallKey key, Question question, Result.Value value, boolean mark) {
     put(key, value.bytes());
-    sawValue = true;
-    if (questionMarks < QUESTION_MARKS) {
-      questionMarks++;
+    if (mark) {
       put(CallKey.inShard(key.shard(), markOf(question)), MARK);
     }
   }
@@ -226,8 +222,8 @@ final class Outcomes implements Flusher.Flushable {
 
   /** Whether any statement has had a value for the question, as far as these shards know. */
   void findEarlierAnswers(Question question, int[] shards, Consumer<Boolean> listener) {
-    if (sawValue || shards.length == 0) {
-      listener.accept(sawValue);
+    if (shards.length == 0) {
+      listener.accept(false);
       return;
     }
     long mark = markOf(question);
@@ -306,6 +302,15 @@ final class Outcomes implements Flusher.Flushable {
     return age < model.cacheTtl().toMillis() ? Frame.Source.CACHED : null;
   }
 
+  private void lacks(Reader reader) {
+    if (statement.models().cache() == ModelSettings.Cache.ONLY) {
+      // Neither shared nor a hit.
+      reader.found(NOT_STORED, Frame.Source.PAID);
+    } else {
+      reader.missed();
+    }
+  }
+
   /** Copies an answer from the common shelf, unless it is a vector unlike those on this one. */
   private final class Loan implements Reader {
     private final Outcomes lender;
@@ -318,6 +323,11 @@ final class Outcomes implements Flusher.Flushable {
       this.key = key;
       this.question = question;
       this.reader = reader;
+    }
+
+    @Override
+    public Precedent precedent() {
+      return reader.precedent();
     }
 
     @Override
@@ -335,10 +345,10 @@ final class Outcomes implements Flusher.Flushable {
 
     private void take(boolean comparable, Result.Value value, Frame.Source source) {
       if (comparable) {
-        keep(key, question, value);
+        keep(key, question, value, precedent().stored());
         reader.found(value, source);
       } else {
-        missed();
+        lacks(reader);
       }
     }
 
@@ -416,16 +426,13 @@ final class Outcomes implements Flusher.Flushable {
       } else if (value != null
           && reuse(value) instanceof Frame.Source source
           && question.shape().isAnswer(value.value())) {
-        sawValue = true;
+        reader.precedent().found();
         reader.found(new Result.Value(value.value()), source);
       } else if (common != null) {
         common.lookUp(
             keyOn(common, key), question, new Loan(common, key, question, reader), queued);
-      } else if (statement.models().cache() == ModelSettings.Cache.ONLY) {
-        // Neither shared nor a hit.
-        reader.found(NOT_STORED, Frame.Source.PAID);
       } else {
-        reader.missed();
+        lacks(reader);
       }
     }
   }

@@ -88,6 +88,7 @@ final class OwnedStatement implements Account.Spender {
                     account.statement(),
                     share,
                     model));
+    Precedent precedent = new Precedent();
     var queue =
         new SiteQueue(
             services.loop(),
@@ -95,8 +96,8 @@ final class OwnedStatement implements Account.Spender {
             site,
             services.senders().of(site.model().gateway()),
             services.remoteModels().apply(site.model()),
-            new SiteHost(site, stored));
-    return new Site(queue, account.tally(site), stored, share, now -> fedAt = now, this::fail);
+            new SiteHost(site, stored, precedent));
+    return new Site(queue, account.tally(site), stored, precedent, share, now -> fedAt = now, this::fail);
   }
 
   @Override
@@ -134,10 +135,12 @@ final class OwnedStatement implements Account.Spender {
   private final class SiteHost implements SiteQueue.Host {
     private final CallSite site;
     private final Outcomes stored;
+    private final Precedent precedent;
 
-    SiteHost(CallSite site, Outcomes stored) {
+    SiteHost(CallSite site, Outcomes stored, Precedent precedent) {
       this.site = site;
       this.stored = stored;
+      this.precedent = precedent;
     }
 
     @Override
@@ -153,6 +156,10 @@ final class OwnedStatement implements Account.Spender {
 
     @Override
     public void findEarlierAnswers(Prompt prompt, Consumer<Boolean> found) {
+      if (precedent.exists()) {
+        found.accept(true);
+        return;
+      }
       Peer self = services.membership().self().peer();
       Optional<Deal> deal = services.membership().deal(site.model().gateway().name());
       int[] owned =

@@ -17,6 +17,7 @@ record Site(
     SiteQueue queue,
     Tally tally,
     Outcomes outcomes,
+    Precedent precedent,
     Room.Share share,
     LongConsumer fed,
     Consumer<SqlException> fail) {}

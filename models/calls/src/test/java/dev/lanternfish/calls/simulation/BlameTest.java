@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import io.airlift.slice.Slices;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -215,6 +217,45 @@ class BlameTest extends Simulated {
 
     world.job(rows("row", 10)).finish().assertRight();
     world.job(rows("REFUSED", 500)).finish().assertRight();
+  }
+
+  @Test
+  void anotherQuestionsAnswersDoNotExcuseASiteWhoseRowsAllFail() {
+    Run job = world.job(rows("row", 100));
+    translateAfterwards(job, rows("REFUSED", 500)).finish();
+
+    assertThat(job.error).hasMessageContaining("inputs in a row failed");
+  }
+
+  @Test
+  void failedRowsOfAStatementsSecondQuestionMayFailAgain() {
+    translateAfterwards(world.job(rows("row", 100)), rows("row", 100)).finish().assertRight();
+
+    Run retry = world.job(rows("REFUSED", 500));
+    retry.function = ModelFunction.TRANSLATE;
+    retry.arguments = List.of("French");
+    retry.finish().assertRight();
+  }
+
+  /** Gives the job a second site, which asks once the first has all its answers. */
+  private Run translateAfterwards(Run job, List<String> texts) {
+    CompletableFuture<Answer> translated = new CompletableFuture<>();
+    job.start().awaits(translated);
+    world.time.runUntil(() -> job.answered == job.texts.size(), 60);
+    CallSite site = new CallSite(1, ModelFunction.TRANSLATE, job.site(0).model());
+    CompletableFuture.allOf(
+            texts.stream()
+                .map(text -> job.caller.ask(site, List.of(Slices.utf8Slice(text), "French"), 0))
+                .toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                translated.complete(new Answer.Value(""));
+              } else {
+                job.end(error);
+              }
+            });
+    return job;
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.lanternfish.core.model.Quota;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +137,22 @@ class GatewaysTest extends Simulated {
     assertThat(
             world.query(List.of("my password")).with(embed).finish().assertRight().stats().calls())
         .isOne();
+  }
+
+  @Test
+  void aStoredVectorThatAViewCannotUseIsNotBoughtUnderModelCacheOnly() {
+    Consumer<Run> embed = run -> run.function = ModelFunction.EMBED;
+    Consumer<Run> view = run -> run.view = new Model.Cache(7, Duration.ofDays(365));
+    world.query(List.of("my parcel")).with(embed).finish().assertRight();
+    gateway.dimensions = 8;
+    world.query(List.of("my password")).with(embed.andThen(view)).finish();
+    int arrivals = gateway.arrivals.size();
+
+    Run reader = world.query(List.of("my parcel")).with(embed.andThen(view));
+    reader.cache = ModelSettings.Cache.ONLY;
+
+    assertThat(reader.finish().error).isNull();
+    assertThat(gateway.arrivals).hasSize(arrivals);
   }
 
   @Test

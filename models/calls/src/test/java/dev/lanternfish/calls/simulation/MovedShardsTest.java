@@ -37,6 +37,17 @@ class MovedShardsTest extends Simulated {
     assertThat(job.finish().assertRight().stats().calls()).isEqualTo(800);
   }
 
+  @Test
+  void norAreTheyAtAnOwnerThatHasNothingToSend() {
+    world.loadingShards = Deal.SHARDS;
+    Run job = world.job(rows("row", 100)).start();
+    world.time.run(0.5);
+
+    assertThat(job.caller.unsent(job.site(0))).isZero();
+    world.loadingShards = 0;
+    job.finish().assertRight();
+  }
+
   private Run strand(long maxHedges) {
     world.query(rows("earlier", 100)).finish();
     gateway.tailShare = 1;

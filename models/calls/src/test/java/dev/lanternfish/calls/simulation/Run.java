@@ -41,6 +41,8 @@ final class Run {
   ModelFunction function = ModelFunction.SUMMARIZE;
   List<String> arguments = List.of();
   int packRows = 1;
+  ModelSettings.Cache cache = ModelSettings.Cache.ON;
+  Model.@Nullable Cache view;
   int maxOutputTokens;
   double price = 1;
   boolean hedging;
@@ -90,7 +92,7 @@ final class Run {
     var settings =
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,
-            ModelSettings.Cache.ON,
+            cache,
             hedging,
             16,
             budget,
@@ -118,6 +120,7 @@ final class Run {
             0,
             null,
             Model.Origin.NONE);
+    model = view == null ? model : model.keepingIn(view);
     startedAt = world.time.seconds();
     grant = world.control.leases.grant(id);
     ledger = world.coordinator.path.ledgers.open(context, maxHedges);
@@ -215,7 +218,7 @@ final class Run {
     askMore();
   }
 
-  private void end(@Nullable Throwable failure) {
+  void end(@Nullable Throwable failure) {
     if (!ending) {
       ending = true;
       error = failure;
