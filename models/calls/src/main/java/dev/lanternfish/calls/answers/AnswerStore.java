@@ -114,6 +114,11 @@ public final class AnswerStore implements AutoCloseable {
     open(shelf).put(Entry.of(key, stored));
   }
 
+  /** Other nodes are about to store answers of this one's shards, and will not pass them on. */
+  public void expectOthers(Shelf shelf) {
+    open(shelf).gate.catchUpLater();
+  }
+
   /** False while too many answers wait for the disk or the store. No more should be bought then. */
   public boolean hasRoom() {
     return !local.isSpoolFull()

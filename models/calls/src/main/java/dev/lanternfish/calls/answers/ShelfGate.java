@@ -216,7 +216,7 @@ final class ShelfGate {
     catchUpLater();
   }
 
-  private void catchUpLater() {
+  void catchUpLater() {
     close();
     for (int seconds : CATCH_UP_SECONDS) {
       catchUps.add(loop.schedule(this::catchUp, seconds, TimeUnit.SECONDS));

@@ -154,6 +154,14 @@ final class Outcomes implements Flusher.Flushable {
     }
   }
 
+  /** The fallback gateway has owners of its own, whose answers come only through the store. */
+  void failingOver() {
+    storage.expectOthers(shelf);
+    if (common != null) {
+      common.failingOver();
+    }
+  }
+
   /** Another owner may have had its shards for a while. */
   void dealsChanged() {
     checkedShards = new BitSet();

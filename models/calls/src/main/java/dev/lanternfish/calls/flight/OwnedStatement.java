@@ -171,6 +171,7 @@ final class OwnedStatement implements Account.Spender {
 
     @Override
     public void failOver() {
+      stored.failingOver();
       lanes.stream().filter(lane -> lane.callSite.equals(site)).forEach(InboundLane::failOver);
     }
 

@@ -13,6 +13,8 @@ public interface Storage {
 
   void put(Shelf shelf, CallKey key, Stored stored);
 
+  void expectOthers(Shelf shelf);
+
   boolean hasRoom();
 
   /** The space that was first offered under a key, anywhere in the cluster. It never fails. */
@@ -34,6 +36,11 @@ public interface Storage {
       @Override
       public CompletableFuture<VectorSpace> fix(String key, VectorSpace offered) {
         return spaces.fix(key, offered);
+      }
+
+      @Override
+      public void expectOthers(Shelf shelf) {
+        store.expectOthers(shelf);
       }
 
       @Override

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.time.Duration;
+import dev.lanternfish.calls.answers.Shelf;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,18 @@ class GatewaysTest extends Simulated {
     job.finish().assertRight();
     assertThat(world.spare.arrivals).hasSize(borrowed);
     assertThat(world.query(texts).finish().assertRight().stats().calls()).isZero();
+  }
+
+  /** The two gateways' owners may differ, and an owner that has loaded a shard looks no further. */
+  @Test
+  void theFirstGatewaysOwnersLoadWhatTheFallbackBought() {
+    world.query(rows("earlier", 100)).with(run -> run.fallback = true).finish();
+    assertThat(world.reloadedShelves).isEmpty();
+
+    gateway.failShare = 1;
+    Run query = world.query(TEXTS).with(run -> run.fallback = true).finish().assertRight();
+
+    assertThat(world.reloadedShelves).containsExactly(Shelf.of(query.site(0).model()));
   }
 
   @Test

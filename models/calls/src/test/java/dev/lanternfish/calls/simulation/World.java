@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,8 @@ final class World implements AutoCloseable {
 
   /** The look-ups of this many shards are held, as behind a long load. */
   int loadingShards;
+
+  final Set<Shelf> reloadedShelves = new HashSet<>();
 
   private final Map<CallKey, Stored> store = new HashMap<>();
   private final Map<String, VectorSpace> spaces = new HashMap<>();
@@ -173,6 +177,11 @@ final class World implements AutoCloseable {
       CompletableFuture<VectorSpace> fixed = new CompletableFuture<>();
       loop.schedule(() -> fixed.complete(spaces.computeIfAbsent(key, _ -> offered)), 20_000_000);
       return fixed;
+    }
+
+    @Override
+    public void expectOthers(Shelf shelf) {
+      reloadedShelves.add(shelf);
     }
 
     @Override
