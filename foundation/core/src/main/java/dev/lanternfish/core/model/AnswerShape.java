@@ -32,6 +32,11 @@ public sealed interface AnswerShape {
     return true;
   }
 
+  /** Whether an answer is one of a few, so that two can be compared for equality. */
+  default boolean hasFewValues() {
+    return this instanceof Label || this instanceof YesNo || this instanceof Score;
+  }
+
   /** What a chat model writes. */
   sealed interface Written extends AnswerShape {
     /** The JSON schema of one answer. */

@@ -24,13 +24,6 @@ final class Audit {
     this.position = position;
   }
 
-  /** Whether two answers can be compared for equality, or only by their words. */
-  static boolean isClosed(AnswerShape shape) {
-    return shape instanceof AnswerShape.Label
-        || shape instanceof AnswerShape.YesNo
-        || shape instanceof AnswerShape.Score;
-  }
-
   /** Takes a single answer, and says whether the audit is over or needs another. */
   boolean endsWith(byte[] single) {
     boolean likePacked = agree(single, pack.get(position));
@@ -49,7 +42,7 @@ final class Audit {
   /** Free texts agree if the one can be told from the pack's other answers by the other's words. */
   private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);
-    if (equal || isClosed(shape)) {
+    if (equal || shape.hasFewValues()) {
       return equal;
     }
     List<byte[]> candidates = new ArrayList<>(pack);

@@ -99,7 +99,7 @@ final class CheckedPacks {
       for (int i = account.isUnderLimit() ? 0 : check.audits(rows); i > 0; i--) {
         withheld.set((first + i) % rows);
       }
-      if (!Audit.isClosed(shape)) {
+      if (!shape.hasFewValues()) {
         withheld.or(new Overlap(answers, texts(batch)).suspects());
       }
     }

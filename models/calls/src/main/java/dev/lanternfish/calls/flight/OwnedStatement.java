@@ -97,7 +97,8 @@ final class OwnedStatement implements Account.Spender {
             services.senders().of(site.model().gateway()),
             services.remoteModels().apply(site.model()),
             new SiteHost(site, stored, precedent));
-    return new Site(queue, account.tally(site), stored, precedent, share, now -> fedAt = now, this::fail);
+    return new Site(
+        queue, account.tally(site), stored, precedent, share, now -> fedAt = now, this::fail);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.lanternfish.calls.wire;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,10 +24,6 @@ public final class Flusher {
   private final Loop loop;
   private final Set<Flushable> soon = new LinkedHashSet<>();
   private final Set<Flushable> later = new LinkedHashSet<>();
-
-  public Flusher(EventLoop thread) {
-    this(Loop.on(thread));
-  }
 
   public Flusher(Loop loop) {
     this.loop = loop;

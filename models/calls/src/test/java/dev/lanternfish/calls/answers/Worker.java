@@ -4,6 +4,7 @@ import static dev.lanternfish.calls.answers.Samples.SHELF;
 
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.cluster.Load;
 import dev.lanternfish.cluster.Member;
@@ -41,7 +42,8 @@ final class Worker implements Membership, AutoCloseable {
 
   Worker(Path directory, ObjectStore store, long diskBytes) {
     var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
-    answers = new AnswerStore(directory, limits, store, loop, new Flusher(loop), rpc, this);
+    answers =
+        new AnswerStore(directory, limits, store, loop, new Flusher(Loop.on(loop)), rpc, this);
   }
 
   void dealAllTo(Peer owner) {

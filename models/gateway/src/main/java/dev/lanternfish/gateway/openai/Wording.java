@@ -59,11 +59,7 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
    * the schema was obeyed, or the model needs to see it.
    */
   @Nullable Wording terse(String instruction, AnswerShape.Written shape) {
-    boolean simple =
-        shape instanceof AnswerShape.Label
-            || shape instanceof AnswerShape.YesNo
-            || shape instanceof AnswerShape.Score;
-    return simple && format != null ? of(instruction, format) : null;
+    return shape.hasFewValues() && format != null ? of(instruction, format) : null;
   }
 
   static Wording packed(String instruction, AnswerShape.Written shape, Schema sent) {
