@@ -28,3 +28,4 @@ SELECT regexp_replace(s, '\W', '', 'g'), regexp_replace(s, '[[:punct:]]', '', 'g
 SELECT class, count(*), sum(i) FROM unnest('{alpha,alnum,word,upper,lower,punct,graph,print,space,blank,cntrl}'::text[]) class, generate_series(1, 600) i WHERE chr(i) ~ ('[[:' || class || ':]]') GROUP BY class
 SELECT 'a' SIMILAR TO 'a\'
 SELECT 'ÉCOLE' ~* '^[\u0080-\uffff]c', 'ᲀ' ~* 'ᲀ', 'Straße' ~* '^[a-z]+ß[^A-D]$', 'B' ~* '[^a-c]', regexp_replace('A.b', 'a.B', 'x', 'iq'), 'Aa' ~* '(a)\1', 'Я' ~* '[а-я]'
+SELECT t, n, regexp_count(t, 'a*', n), regexp_instr(t, 'a*', n), regexp_substr(t, 'a*', n), regexp_replace(t, 'a*', 'x', n) FROM unnest(ARRAY['', 'é', 'éa', NULL]) t, generate_series(1, 4) n

@@ -140,7 +140,7 @@ final class RegexFunctions {
     Slice text = row.utf8(0);
     return skipped > SliceUtf8.countCodePoints(text)
         ? Stream.empty()
-        : regex.matches(text, SliceUtf8.substring(text, 0, (int) skipped).length());
+        : regex.matches(text, StringFunctions.offset(text, 0, skipped));
   }
 
   private static Optional<Regex.Match> nth(Row row, int flagsIndex) {

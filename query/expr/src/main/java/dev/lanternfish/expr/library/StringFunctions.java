@@ -135,7 +135,8 @@ final class StringFunctions {
         });
   }
 
-  private static int offset(Slice text, int from, long codePoints) {
+  /** The byte that lies so many code points on, or the end of the text. */
+  static int offset(Slice text, int from, long codePoints) {
     int found =
         codePoints <= 0
             ? from
