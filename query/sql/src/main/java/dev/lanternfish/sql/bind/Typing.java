@@ -108,10 +108,14 @@ final class Typing {
 
   /** Likewise, leaving out the calls that only fail. */
   static boolean draws(Term term) {
-    return (term instanceof Term.Call call
-            && !call.function().equals("raise_error")
-            && isVolatile(call.mapArguments(argument -> Terms.nullOf(argument.type()))))
-        || Terms.parts(term).stream().anyMatch(Typing::draws);
+    return isDraw(term) || Terms.parts(term).stream().anyMatch(Typing::draws);
+  }
+
+  /** Whether the term's own function draws, whatever its arguments do. */
+  static boolean isDraw(Term term) {
+    return term instanceof Term.Call call
+        && !call.function().equals("raise_error")
+        && isVolatile(call.mapArguments(argument -> Terms.nullOf(argument.type())));
   }
 
   Term call(String function, Term... arguments) {

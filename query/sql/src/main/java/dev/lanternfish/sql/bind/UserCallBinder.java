@@ -131,7 +131,11 @@ final class UserCallBinder {
             call.name(),
             names(definition),
             arguments);
+    int drawsBefore = scope.findings().draws();
     Term value = bind.apply(body(definition.sql()), inside);
+    if (scope.findings().draws() > drawsBefore) {
+      checkDrawsForEachRow(value, (Parameters.Arguments) inside.environment().parameters());
+    }
     if (!definition.strict()) {
       return value;
     }
@@ -141,6 +145,23 @@ final class UserCallBinder {
                 number -> Terms.not(Terms.isNull(inside.bind(new Expression.Parameter(number)))))
             .toList();
     return Terms.choose(List.of(Terms.and(present), value), Terms.nullOf(value.type()));
+  }
+
+  /** A subquery that uses nothing of the caller's row runs once, so all rows would share a draw. */
+  private void checkDrawsForEachRow(Term value, Parameters.Arguments arguments) {
+    if (!scope.source().fields().isEmpty()
+        && arguments.used().stream().allMatch(number -> Typing.isConstant(arguments.values().get(number - 1)))
+        && !drawsOutsideSubqueries(value)) {
+      throw SqlException.unsupported(
+          "a call of %s for each row, whose query draws at random and uses no column of that row,"
+              .formatted(call.name()));
+    }
+  }
+
+  private static boolean drawsOutsideSubqueries(Term term) {
+    return (term instanceof Term.ModelAnswer answer && !answer.model().reuseAnswers())
+        || Typing.isDraw(term)
+        || term.arguments().stream().anyMatch(UserCallBinder::drawsOutsideSubqueries);
   }
 
   static List<String> names(FunctionDefinition function) {

@@ -101,10 +101,13 @@ class DefinitionsTest {
         """
         CREATE FUNCTION gap(x float8) RETURNS float8 RETURN x - x;
         CREATE FUNCTION outer_gap(x float8) RETURNS float8 RETURN gap(x);
+        CREATE FUNCTION pick(unused int) RETURNS int AS 'SELECT generate_series FROM generate_series(1, 3) ORDER BY random()';
         CREATE MODEL named WITH (gateway = 'main');
         CREATE FUNCTION ask_named(t text) RETURNS text RETURN ai_complete(t, model => 'named')""");
 
     assertFails(sql, "SELECT outer_gap(random())", "0A000");
+    assertThat(sql.number("SELECT pick(1)")).isBetween(1.0, 3.0);
+    assertFails(sql, "SELECT pick(n) FROM generate_series(1, 9) n", "0A000");
     assertFails(
         sql,
         "CREATE OR REPLACE FUNCTION gap(x float8) RETURNS float8 RETURN outer_gap(x)",
