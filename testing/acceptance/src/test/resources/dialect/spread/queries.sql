@@ -122,3 +122,11 @@ SELECT percentile_disc(ARRAY[0, 0.25, 0.5, 0.75, 1]) WITHIN GROUP (ORDER BY x) F
 SELECT sum(a), sum(b), sum(c), sum(length(d::text)), sum(e), count(f), sum(g) FROM (SELECT sum(nullif(shop, 2)) OVER w AS a, max(id * 37 % 1009) OVER w AS b, min(id) OVER w AS c, sum(CASE WHEN id % 900 = 0 THEN 0.125 ELSE 0.5 END) OVER w AS d, count(*) FILTER (WHERE shop > 9) OVER w AS e, nullif(sum(CASE WHEN id % 700 = 0 THEN 'NaN' ELSE id::float8 END) OVER w, 'NaN') AS f, sum(CASE WHEN id / 400 % 2 = 0 THEN 1.25 END) OVER w AS g FROM sales WINDOW w AS (PARTITION BY id % 2 ORDER BY id / 3 RANGE BETWEEN 100 PRECEDING AND 20 FOLLOWING)) s
 SELECT md5(string_agg(id::text, ',' ORDER BY nullif(note, 'note 5') < 'note 3', nullif(shop, 4)::text DESC, nullif(amount - 50, 0) NULLS FIRST, id * -922337203685477)) FROM sales WHERE id < 10000
 SELECT count(a), round(sum(nullif(a, 'NaN'))::numeric, 4), round(sum(b)::numeric, 4) FROM (SELECT stddev(CASE WHEN id = 900 THEN 'Infinity' ELSE nullif(amount, 3) END) OVER w AS a, covar_pop(amount, nullif(shop, 2)) OVER w AS b FROM sales WHERE id < 2000 WINDOW w AS (ORDER BY id ROWS 66 PRECEDING)) s
+-- An arm's key is not computed for the rows that an earlier test has settled.
+SELECT id, EXISTS (SELECT FROM sales s WHERE (kind = 'num' AND s.id = jsonb_array_length(j)) OR note = v), EXISTS (SELECT FROM sales s WHERE (a.id = 1 AND s.id = a.id * 2000000000) OR note = v) FROM attr a
+SELECT count(*) FROM attr WHERE NOT EXISTS (SELECT FROM sales s WHERE kind = 'text' OR s.id = jsonb_array_length(j) - 2)
+SELECT count(*) FROM sales s WHERE NOT EXISTS (SELECT FROM attr WHERE kind = 'text' OR s.id = jsonb_array_length(j))
+SELECT id, true IN (SELECT nullif(shop, 2) = 1 OR (nullif(shop, 3) < 5 AND nullif(src, 7) + 1 = id * 30 + 1) FROM edges) FROM sales WHERE id < 30
+-- A subquery draws for each outer row if only its select list uses that row, and once if nothing does.
+SELECT count(DISTINCT (SELECT name || src / 1000 FROM tiers ORDER BY random() LIMIT 1)), count(DISTINCT ARRAY(SELECT low + src / 1000 FROM tiers WHERE random() < 0.5 ORDER BY low)), count(DISTINCT (SELECT name FROM tiers ORDER BY random() LIMIT 1)) FROM edges
+SELECT count(DISTINCT x) FROM edges, LATERAL (SELECT name || src / 1000 AS x FROM tiers ORDER BY random() LIMIT 1) l

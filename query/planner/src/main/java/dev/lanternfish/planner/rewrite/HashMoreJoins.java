@@ -252,6 +252,7 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
     Set<Variable> rightColumns = Rels.variables(right);
     Rel rows = join.left();
     List<Term> found = new ArrayList<>();
+    List<Term> notEarlier = new ArrayList<>();
     for (Term arm : arms) {
       Map<Variable, Variable> renamed = new HashMap<>();
       Rel copy = Rels.copy(right, renamed);
@@ -262,10 +263,17 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
           Logic.conjuncts(arm).stream()
               .map(part -> Logic.isTwoValued(conjunct) ? Logic.isTrue(part) : part)
               .toList();
+      List<Term> reached = new ArrayList<>(notEarlier);
       for (Term part : Logic.conjuncts(Logic.and(replace(join, conjunct, Logic.and(parts))))) {
+        Term lazy =
+            picksRows(join, part)
+                ? part
+                : onlyWhere(reached, Rels.variables(join.left()), onlyWhere(reached, rightColumns, part));
         (Terms.uses(part, rightColumns) ? ofPairs : ofLeft)
-            .add(Terms.substitute(nullMatters ? part : Logic.isTrue(part), renamed));
+            .add(Terms.substitute(nullMatters ? lazy : Logic.isTrue(lazy), renamed));
+        reached.add(Logic.not(Logic.isTrue(Logic.not(part))));
       }
+      notEarlier.add(Logic.not(Logic.isTrue(arm)));
       Variable mark = new Variable("matches", SqlType.BOOLEAN);
       rows = withElements(new Rel.Join(JoinKind.MARK, rows, copy, Logic.and(ofPairs), mark));
       ofLeft.add(mark);
@@ -277,6 +285,19 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
       case ANTI -> new Rel.Filter(rows, Logic.not(any));
       default -> new Rel.Compute(rows, List.of(new Assignment(requireNonNull(join.mark()), any)));
     };
+  }
+
+  /** A key is computed for all of a side's rows, so what can fail waits for that side's guards. */
+  private static Term onlyWhere(List<Term> guards, Set<Variable> side, Term term) {
+    if (Terms.cannotFail(term) || !Terms.uses(term, side)) {
+      return term;
+    }
+    if (!side.containsAll(Terms.variables(term))) {
+      return term.mapArguments(argument -> onlyWhere(guards, side, argument));
+    }
+    List<Term> own =
+        guards.stream().filter(guard -> side.containsAll(Terms.variables(guard))).toList();
+    return own.isEmpty() ? term : Logic.when(Logic.and(own), term);
   }
 
   /**

@@ -3,6 +3,9 @@ package dev.lanternfish.planner.subquery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.util.function.UnaryOperator;
+import dev.lanternfish.planner.algebra.CostlyConditions;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
@@ -43,7 +46,36 @@ public final class SubqueriesToJoins {
   }
 
   public static Rel apply(Rel rel) {
-    return Rels.rewrite(rel, SubqueriesToJoins::ofNode);
+    Rel prepared = Rels.rewrite(rel, node -> withOwnDraws(withCostlyOnLast(node)));
+    return Rels.rewrite(prepared, SubqueriesToJoins::ofNode);
+  }
+
+  /** An ON's subqueries that call a model join those of the WHERE above, whose cheap ones go first. */
+  private static Rel withCostlyOnLast(Rel node) {
+    if (node instanceof Rel.Filter(Rel.Join join, Term condition)
+        && join.kind() == JoinKind.INNER
+        && Terms.hasSubquery(condition)
+        && Terms.hasSubquery(join.condition())
+        && !Terms.isAnchored(condition)) {
+      CostlyConditions on = CostlyConditions.of(join.condition());
+      return new Rel.Filter(
+          Rels.rejoin(join, join.left(), join.right(), on.cheap()),
+          Logic.and(List.of(Logic.and(on.costly()), condition)));
+    }
+    return node;
+  }
+
+  private static Rel withOwnDraws(Rel node) {
+    if (!(node instanceof Rel.Join join) || !Rels.isLateral(join)) {
+      return node;
+    }
+    Rel rows = join.right();
+    while (rows instanceof Rel.Compute compute) {
+      rows = compute.input();
+    }
+    return Rels.free(rows).isEmpty()
+        ? Rels.rejoin(join, join.left(), drawingFor(Domain.outer(join).getFirst(), join.right()))
+        : node;
   }
 
   private static Rel ofNode(Rel node) {
@@ -340,11 +372,33 @@ public final class SubqueriesToJoins {
     List<Assignment> drawn = new ArrayList<>();
     if (subquery.kind() == Term.Subquery.Kind.ANY) {
       value = drawOncePerRow(value, Rels.variables(rel), drawn);
-    } else if (Terms.isVolatile(value)) {
-      drawn.add(Assignment.of("value", value));
-      value = drawn.getLast().variable();
+    } else {
+      Set<Variable> correlated = Terms.variables(subquery);
+      if (!correlated.isEmpty() && Rels.free(rel).isEmpty()) {
+        rel = drawingFor(Terms.substitute(correlated.iterator().next(), outer), rel);
+      }
+      if (Terms.isVolatile(value)) {
+        drawn.add(Assignment.of("value", value));
+        value = drawn.getLast().variable();
+      }
     }
     return new Query(Rels.compute(rel, drawn), List.of(value));
+  }
+
+  /**
+   * Ties each draw to an outer value, so that it is made anew for each outer row even where only
+   * the select list uses that row.
+   */
+  private static Rel drawingFor(Term outer, Rel rel) {
+    Term number = new Term.Special(Expr.Form.CAST, List.of(Logic.isNull(outer)), SqlType.INTEGER);
+    UnaryOperator<Term> tie =
+        part ->
+            part instanceof Term.Call call && Terms.isVolatileFunction(call)
+                ? new Term.Call("numbered_draw", List.of(call, number), call.type())
+                : part;
+    return Rels.anyTerm(rel, Terms::callsVolatileFunction)
+        ? Rels.rewrite(rel, node -> Rels.mapTerms(node, term -> Terms.rewrite(term, tie)))
+        : rel;
   }
 
   /** A volatile side of a comparison has one value for each of its own rows, not for each pair. */
