@@ -12,11 +12,11 @@ import java.util.List;
 final class Unsupported {
   private static final String NAMES =
       """
-      @@@  -|- ~<~ ~<=~ ~>=~ ~>~ to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_rank ts_rank_cd ts_headline
+      @@@ -|- ~<~ ~<=~ ~>=~ ~>~ to_tsvector to_tsquery plainto_tsquery phraseto_tsquery websearch_to_tsquery ts_rank ts_rank_cd ts_headline
       jsonb_set_lax
       json_populate_record jsonb_populate_record json_populate_recordset jsonb_populate_recordset json_to_record jsonb_to_record json_to_recordset jsonb_to_recordset
       int4range int8range numrange daterange tsrange tstzrange range_agg xmlagg xpath
-      to_ascii unistr  convert set_byte get_bit set_bit bit_count
+      to_ascii unistr convert set_byte get_bit set_bit bit_count
       sind cosd tand cotd asind acosd atand atan2d asinh acosh atanh erf erfc setseed
       timeofday nextval currval setval lastval pg_sleep current_time hashtextextended
       has_database_privilege pg_database_size pg_column_size pg_advisory_lock txid_current

@@ -69,8 +69,7 @@ public record Equality(Term left, Term right, boolean nullsEqual) {
   /** Whether values of a type can be equal and yet be told apart, as 1.0 and 1.00 can. */
   public static boolean hasSpellings(SqlType type) {
     return switch (type.kind()) {
-      case NUMERIC -> type.precision() == SqlType.UNBOUNDED;
-      case CHAR -> type.precision() == SqlType.UNBOUNDED;
+      case NUMERIC, CHAR -> type.precision() == SqlType.UNBOUNDED;
       case INTERVAL, JSONB, REAL, DOUBLE -> true;
       case ARRAY -> hasSpellings(type.elementType());
       default -> false;

@@ -268,7 +268,8 @@ public record HashMoreJoins(Estimator estimator, long fewPairs) {
         Term lazy =
             picksRows(join, part)
                 ? part
-                : onlyWhere(reached, Rels.variables(join.left()), onlyWhere(reached, rightColumns, part));
+                : onlyWhere(
+                    reached, Rels.variables(join.left()), onlyWhere(reached, rightColumns, part));
         (Terms.uses(part, rightColumns) ? ofPairs : ofLeft)
             .add(Terms.substitute(nullMatters ? lazy : Logic.isTrue(lazy), renamed));
         reached.add(Logic.not(Logic.isTrue(Logic.not(part))));

@@ -32,7 +32,7 @@ public final class LowerAggregates {
                       new Rel.Aggregate(
                           aggregate.input(),
                           aggregate.keys(),
-                          aggregate.calls().stream().map(call -> lower(call)).toList()));
+                          aggregate.calls().stream().map(LowerAggregates::lower).toList()));
               case Rel.Window window -> lower(window);
               default -> node;
             });

@@ -3,10 +3,8 @@ package dev.lanternfish.planner.subquery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import java.util.function.UnaryOperator;
-import dev.lanternfish.planner.algebra.CostlyConditions;
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -15,6 +13,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,9 @@ public final class SubqueriesToJoins {
     return Rels.rewrite(prepared, SubqueriesToJoins::ofNode);
   }
 
-  /** An ON's subqueries that call a model join those of the WHERE above, whose cheap ones go first. */
+  /**
+   * An ON's subqueries that call a model join those of the WHERE above, whose cheap ones go first.
+   */
   private static Rel withCostlyOnLast(Rel node) {
     if (node instanceof Rel.Filter(Rel.Join join, Term condition)
         && join.kind() == JoinKind.INNER

@@ -150,7 +150,8 @@ final class UserCallBinder {
   /** A subquery that uses nothing of the caller's row runs once, so all rows would share a draw. */
   private void checkDrawsForEachRow(Term value, Parameters.Arguments arguments) {
     if (!scope.source().fields().isEmpty()
-        && arguments.used().stream().allMatch(number -> Typing.isConstant(arguments.values().get(number - 1)))
+        && arguments.used().stream()
+            .allMatch(number -> Typing.isConstant(arguments.values().get(number - 1)))
         && !drawsOutsideSubqueries(value)) {
       throw SqlException.unsupported(
           "a call of %s for each row, whose query draws at random and uses no column of that row,"

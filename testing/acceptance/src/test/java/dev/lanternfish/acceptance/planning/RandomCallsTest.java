@@ -51,7 +51,8 @@ class RandomCallsTest {
 
   @TestFactory
   Stream<DynamicTest> agreesWithTheReference() {
-    // These once made more calls. The first has a left join to groups that nothing reads, and the last a costly subquery in ON and cheap ones in WHERE.
+    // These once made more calls. The first has a left join to groups that nothing reads, and the
+    // last a costly subquery in ON and cheap ones in WHERE.
     return IntStream.concat(IntStream.of(583, 11_559, 91_865), seeds())
         .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> checkAlone(seed)));
   }
