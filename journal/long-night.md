@@ -58,7 +58,8 @@ So a statement still waits, but it can now be cancelled or time out there, and q
 ## A coordinator that is cut off
 
 A statement that began just before a cut waited for it to heal, 28 s in one run. Failing everything after 4 s would end an hour's `CREATE TABLE AS` for a slow change of keeper. A statement now waits for
-as long as it had run before the cut, which is never worse than twice the best choice.
+as long as it had run before the cut, which is never worse than twice the best choice. On the machines, those that had just begun then failed within 7 s. New connections still waited up to 19 s,
+since a login read the store before it was refused. It now checks first; that was not measured again.
 
 ## Found on the way
 

@@ -85,7 +85,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     var limits = new DailyLimits(catalog, coordinators, usage);
     var tables = new Tables(storage, catalog);
     var audit = new AuditLog(tables, storage, coordinators);
-    logins = new Logins(catalog, audit);
+    logins = new Logins(catalog, audit, coordinators);
     services =
         new Services(
             cluster,

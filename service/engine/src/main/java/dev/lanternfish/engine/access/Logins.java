@@ -3,6 +3,7 @@ package dev.lanternfish.engine.access;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
@@ -24,17 +25,25 @@ import org.slf4j.LoggerFactory;
 public final class Logins implements Authenticator {
   private static final Logger LOG = LoggerFactory.getLogger(Logins.class);
 
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
   private final Catalog store;
   private final AuditLog audit;
+  private final Coordinators coordinators;
   private final LoginThrottle throttle = new LoginThrottle(System::nanoTime);
 
-  public Logins(Catalog store, AuditLog audit) {
+  public Logins(Catalog store, AuditLog audit, Coordinators coordinators) {
+    this.coordinators = coordinators;
     this.store = store;
     this.audit = audit;
   }
 
   @Override
   public Optional<ScramVerifier> verifier(String user) {
+    if (store.silence().compareTo(SILENCE) > 0) {
+      // Or the client would wait for the store, only to be told to go elsewhere.
+      coordinators.checkNotCutOff();
+    }
     var catalog = new Draft(store.snapshot());
     Optional<RoleEntry> role = catalog.get(Keyspace.ROLES, user);
     if (role.map(RoleEntry::password).isEmpty() && Directory.of(catalog).isPresent()) {
