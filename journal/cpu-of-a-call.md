@@ -59,8 +59,17 @@ scans from 1.89 and 1.93 to 1.84 and 1.88.
 Each JVM also sizes its compiler and collector threads for the whole machine. On 32 cores, `CICompilerCount=3` with
 `ParallelGCThreads=4` took 175, 172 and 176 s, in turn with 184, 171 and 178 s. That is no gain, and it was not taken.
 
-Class data sharing and the AOT cache were not built. Loading and linking classes is 0.7% of the job's samples, and JDK 25's
-cache holds profiles but no code, so C2 would still compile every method.
+Later, on 600,000 rows and an overloaded machine, one run each:
+
+| JVM options | total | C2 | calls loop |
+|---|---|---|---|
+| **as above** | 119 s; 128 s | 39 s; 39 s | 32 s; 42 s |
+| No type speculation, and C1's thresholds five times higher | 129 s | 35 s | 40 s |
+| No uncommon traps, so that nothing is compiled twice | 123 s | 44 s | 32 s |
+| An AOT cache of 80 MB, recorded from a worker that ran the job, beside the second figure above | 124 s | 39 s | 36 s |
+
+JDK 25's cache holds profiles but no code, so C2 still compiles its 1,600 methods on each node, and the incubating vector module keeps the module graph out of it. Three percent, within the
+noise, did not pay for a training run in every build.
 
 ## Wake-ups again
 
@@ -80,6 +89,19 @@ always found it so. Every wake-up thus arranged more, and the drivers handled a 
 
 Fewer owners gain most, since fewer JVMs compile the gateway client and each sends larger bursts. But one death would then
 idle a third of the quota, so it was not taken. Bursts of 20 ms saved nothing measurable and cost about 1% of the quota.
+
+## Fewer JVMs, not faster code
+
+After the call path was rebuilt and jobs ran in durable pieces, the job took a tenth more CPU. Side by side with 26a98fa, by thread: drivers 4.5 s more, the pieces' polls and timers 5 s,
+the compilers 3.5 s, the answer store 2.4 s and the calls loop 2 s. No method of ours had 1% of the samples, so I looked for work that need not be done at all.
+
+Eight workers each compiled the scan, the call operator and the writer, in order to ask about 2,700 rows a second, which one of them can do many times over. With two asking, the job took 167 s
+where it had taken 191 to 198. Four stayed, since that leaves room for slower answers. The owners are still eight, because their number sets what a death costs.
+
+Four were too few at a median of 10 s, and the cause had been there with eight. A task may hold a quarter of its node's pool, which on 1 GB was 4,700 rows a second. So the last task of a job
+used a third of the quota for 23 s. A task whose waiting rows take over a third of its room now asks for company, and a row sets aside no room for an arm of a `CASE` that it does not take.
+
+Smaller things: a busy call operator has one timer, not two, and each node encodes one call's messages at its start, since a first call waited for Jackson and Netty on three nodes in turn.
 
 ## Calls that only wait
 

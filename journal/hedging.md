@@ -60,3 +60,18 @@ A young site has heard only its quickest answers, and would hedge a sixth of its
 
 Hedging sooner made most of a large site's hedges lose. The rule against losing then lowered both tiers below what was already spent, and one run of a 50 s job took 85 s, waiting for a straggler.
 That cause was found by reading, not by repeating the run. The late tier now has a count of its own, which losses do not lower, and a little more is kept for the last few stragglers.
+
+## Which requests, when hedges lose
+
+At a median of 10 s, a job of 900,000 rows sent 1,600 hedges the moment its queue ran dry, and then waited 51 s for its last answers. Those hedges went to the oldest requests, which were about to end
+anyway. The job's end is set by the requests that were sent last, and by the time those were old enough, the trigger had risen to 30 s.
+
+Once hedges lose, an owner now waits until its youngest request could be hedged, and takes the youngest first. In the simulation, the wait after the last request of 300,000, over five seeds:
+
+| | seconds | hedges |
+|---|---|---|
+| oldest first | 38 to 45 | 630 to 690 |
+| **youngest first, once it is old enough** | 38 to 39 | 650 to 730 |
+| starting a quarter sooner | 39 to 49 | 710 to 750 |
+
+Starting sooner spends the cap before the youngest qualify. At 100,000 rows nothing changed, since the cap is gone before the losses are known.

@@ -150,6 +150,12 @@ Mean use of per-minute limits was as simulated. Two other things were not.
 - **Empty slots.** The dispatcher slept 10 ms when it got no permit. With `max_in_flight = 32` and answers in 50 ms, 90.9%
   of the slots were in use. Waking it when a request ends made that 99.6%, for the same CPU.
 
+## Waking for a permit
+
+An owner that is refused a permit slept for 10 ms at least, to save wake-ups. Permits come back in the bursts that they left in, so each idled for half of that. It now wakes when the next
+burst is due, if that is 5 ms or more away. One owner at 1,900 requests a second, side by side on an overloaded machine: with the gateway 80 ms away the median second went from 90.95% to 91.26%,
+of a possible 92%. Nearby it made no difference, and neither did it to the CPU.
+
 ## The guard
 
 It began as 0.2% of the window, for clock drift. The fake model then stamped HTTP/1.1 arrivals by the kernel's 4 ms
