@@ -101,6 +101,9 @@ where it had taken 191 to 198. Four stayed, since that leaves room for slower an
 Four were too few at a median of 10 s, and the cause had been there with eight. A task may hold a quarter of its node's pool, which on 1 GB was 4,700 rows a second. So the last task of a job
 used a third of the quota for 23 s. A task whose waiting rows take over a third of its room now asks for company, and a row sets aside no room for an arm of a `CASE` that it does not take.
 
+On a quiet machine, in turn with 26a98fa, the job then took 166, 182 and 187 s against 196, 180 and 165: level, where I had hoped for less. 5.2 million rows at 10 s went from 413 s to 397.
+The last task still runs alone for about 12 s.
+
 Smaller things: a busy call operator has one timer, not two, and each node encodes one call's messages at its start, since a first call waited for Jackson and Netty on three nodes in turn.
 
 ## Calls that only wait
