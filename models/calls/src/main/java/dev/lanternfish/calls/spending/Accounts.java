@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
@@ -20,9 +22,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's accounts, reported to each coordinator in one batch. Confined to the loop. */
@@ -38,13 +42,20 @@ public final class Accounts {
   /** A node that was frozen wakes to a lapsed lease and to replies that are paid for and unread. */
   private static final long READ_BEFORE_LAPSE = MILLISECONDS.toNanos(300);
 
+  /** Beyond so many of one coordinator's accounts, those that are not urgent report in turn. */
+  private static final int FEW_ACCOUNTS = 16;
+
+  /** Each still reports well within the silence that a ledger allows. */
+  private static final int ROUNDS_PER_TURN = 10;
+
   private final Rpc rpc;
   private final Cluster cluster;
   private final Loop loop;
   private final Map<StatementContext, Account> live = new LinkedHashMap<>();
-  private final Set<Account> unsettled = new LinkedHashSet<>();
+  private final SequencedSet<Account> unsettled = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
-  private final Set<String> urgent = new HashSet<>();
+  private final SetMultimap<String, Long> urgent = HashMultimap.create();
+  private final Set<String> roundDue = new HashSet<>();
   private final ListMultimap<String, String> newlyAsked = ArrayListMultimap.create();
   private long sequence;
 
@@ -98,7 +109,8 @@ public final class Accounts {
           }
         };
     StatementLeases.Lease lease = cluster.leases().hold(statement, listener);
-    Account account = new Account(id, statement, lease, () -> reportSoon(statement.coordinator()));
+    Account account =
+        new Account(id, statement, lease, () -> reportSoon(statement.coordinator(), id));
     unsettled.add(account);
     return account;
   }
@@ -134,8 +146,10 @@ public final class Accounts {
         new Reports(++sequence, reports), List.copyOf(newlyAsked.get(statement)));
   }
 
-  private void reportSoon(String coordinator) {
-    if (urgent.add(coordinator)) {
+  private void reportSoon(String coordinator, long account) {
+    boolean first = !urgent.containsKey(coordinator);
+    urgent.put(coordinator, account);
+    if (first) {
       loop.execute(() -> report(coordinator));
     }
   }
@@ -146,7 +160,28 @@ public final class Accounts {
         .map(account -> account.statement().coordinator())
         .distinct()
         .toList()
-        .forEach(this::report);
+        .forEach(
+            coordinator -> {
+              roundDue.add(coordinator);
+              report(coordinator);
+            });
+  }
+
+  /** The accounts whose turn it is. A crowd that all reported each time would swamp its ledgers. */
+  private List<Account> due(String coordinator) {
+    List<Account> all = accountsOf(coordinator);
+    Set<Long> pressing = urgent.removeAll(coordinator);
+    boolean round = roundDue.remove(coordinator);
+    if (all.size() <= FEW_ACCOUNTS) {
+      return all;
+    }
+    List<Account> inTurn =
+        all.subList(
+            0, round ? Math.max(FEW_ACCOUNTS, Math.ceilDiv(all.size(), ROUNDS_PER_TURN)) : 0);
+    inTurn.forEach(unsettled::addLast);
+    return Stream.concat(inTurn.stream(), all.stream().filter(each -> pressing.contains(each.id())))
+        .distinct()
+        .toList();
   }
 
   /** One batch is open at a time, so a grant always answers the latest claim. */
@@ -154,13 +189,13 @@ public final class Accounts {
     if (awaited.contains(coordinator)) {
       return;
     }
-    urgent.remove(coordinator);
+    List<Account> due = due(coordinator);
     Optional<Member> member = cluster.membership().member(coordinator);
     if (member.isEmpty()) {
       return;
     }
     Map<Account, Reports.Report> sent = new LinkedHashMap<>();
-    for (Account account : accountsOf(coordinator)) {
+    for (Account account : due) {
       Reports.Report report = account.report();
       if (account.isNews(report)) {
         sent.put(account, report);
@@ -188,7 +223,7 @@ public final class Accounts {
             }
           });
     }
-    if (urgent.contains(coordinator)) {
+    if (urgent.containsKey(coordinator)) {
       report(coordinator);
     }
   }

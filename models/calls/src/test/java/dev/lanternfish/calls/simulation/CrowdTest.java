@@ -29,6 +29,24 @@ class CrowdTest extends Simulated {
   }
 
   @Test
+  void itsReportsDoNotBringTheirsAlong() {
+    long alone = requestBytesInASecond(0);
+
+    assertThat(requestBytesInASecond(20)).isLessThan(2 * alone);
+  }
+
+  private long requestBytesInASecond(int queries) {
+    long before = world.network.requestBytes;
+    for (int step = 0; step < 20; step++) {
+      if (step < queries) {
+        world.query(rows("small " + step, 1)).start();
+      }
+      world.time.run(0.05);
+    }
+    return world.network.requestBytes - before;
+  }
+
+  @Test
   void oneThatProvesLargeTakesItsTurnLikeThem() {
     Run mistaken = world.query(rows("mistaken", 10_000));
     mistaken.smallUpTo = 500;

@@ -36,6 +36,7 @@ final class Network {
   /** The name of a method whose calls never arrive. */
   String lost = "";
 
+  long requestBytes;
   long mostQueuedBytes;
   private final Timeline time;
   private final Map<Peer, Port> ports = new HashMap<>();
@@ -86,6 +87,7 @@ final class Network {
       CompletableFuture<R> reply = new CompletableFuture<>();
       called.put(method.name(), to.name());
       byte[] body = Json.write(request);
+      requestBytes += body.length;
       time.after(
           method.timeout().toNanos(),
           () -> reply.completeExceptionally(new PeerLostException(to, "no reply")));
