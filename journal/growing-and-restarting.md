@@ -29,15 +29,24 @@ other owners' segments seemed worth reading. Exact names overran a file name's 2
 |---|---|
 | By name, an eighth of the owners a second; 80 workers on 32 cores | 27 s, with a minute at 10% to 90% |
 | The same on 20 cores that also ran the gateway and store | about 90 s; the rig was saturated |
-| **Only vacancies, one young worker every 2 s**, and the shorter reads of a series; 32 cores | 6.4 s. Four of the ten newcomers shared one machine |
+| **Only vacancies, one young worker every 2 s**, and the shorter reads of a series; 32 cores | 6.4 s. Four of the ten newcomers shared one machine, which I blamed |
+| The same on 80 machines of one core | 7.9 s, so sharing was not the cause |
 
-**Work wandered to cold workers.** Near a job's end the rate fell to a third for 5 s on 80 workers, and never on 20. My reading is that lanes which had emptied went to random workers; I did not trace it. Each analyst's query did go to a random
-worker, so each new process made one query slow. Both now prefer the workers that they have used.
+**Work wandered to cold workers.** Near a job's end the rate fell to a third for 5 s on 80 workers. I took it that lanes which had emptied went to random workers, as each analyst's query did. Both now prefer
+the workers that they have used, and 400 workers run the job as fast as 20. But the dip is still there, in a job of 5 million rows and not in one of 1.7 million, so that guess was wrong.
 
 ## A small query beside 300 large ones
 
 Reserved memory let it start, but the gateway's queue was fair among users, and 300 users get 40 calls a second each. In simulation a `LIMIT 100` took 8 to 12 s.
 Favouring statements that have had little service would favour all 300 for their first minute. So the planner's estimate decides, and a statement that passes twice the bound loses its place.
+
+That was not enough. On 80 machines small queries still waited until the large ones were cancelled: p50 29 s, with 60% of the quota used. I suspected the owners' memory, which was nearly empty.
+A coordinator's one network thread was at 95%. An owner needs a grant before it sends, and each small query's first report brought all 150 of that coordinator's accounts along, from each of 30 owners.
+Beyond 16 accounts, an urgent report now carries only the urgent ones, and the rest take turns. The simulation had shown the ledgers' cost, about a core, and I had let it pass.
+
+## A first `GROUP BY`
+
+On 400 workers it took 5.5 s, with a task on each and a link from each to 20 readers. A scan of 20 million rows now takes 64 workers, the same ones for the same files, and 2.1 s. The store was not the same in the two runs.
 
 ## A statement's end
 
