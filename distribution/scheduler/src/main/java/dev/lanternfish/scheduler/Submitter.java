@@ -14,6 +14,11 @@ public interface Submitter {
     return false;
   }
 
+  /** The most workers that a scan which feeds the coordinator may grow to. */
+  default int mostScanningWorkers() {
+    return Integer.MAX_VALUE;
+  }
+
   /** The share of a plan's answers that may become NULL. */
   default double maxFailureRate() {
     return 1;

@@ -53,7 +53,7 @@ final class ElasticStage {
     Reader reader = new Reader();
     reader.scout = stage.kind == Stage.Kind.SPARING;
     readers.put(first, reader);
-    allowedTasks = reader.scout ? 1 : Integer.MAX_VALUE;
+    allowedTasks = reader.scout ? 1 : statement.submitter.mostScanningWorkers();
   }
 
   @Nullable Split nextSplit(Placement placement) {

@@ -63,7 +63,7 @@ final class Statement {
   /** Completes when it ends, however it does. */
   final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
 
-  private final Submitter submitter;
+  final Submitter submitter;
   private final Map<Integer, List<Split>> splits = new HashMap<>();
   private final AtomicBoolean callsClosed = new AtomicBoolean();
   private volatile @Nullable StatementCalls calls;

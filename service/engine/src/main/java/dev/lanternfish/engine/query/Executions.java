@@ -16,6 +16,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.Submitter;
 import io.trino.spi.Page;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,24 @@ import org.jspecify.annotations.Nullable;
 record Executions(Scope scope) {
   private static final int BULK_ROWS = 1000;
   private static final int NOTABLE_SECONDS = 3;
+
+  /** Submits a plan that only serves another. */
+  private record Aside(Caller caller) implements Submitter {
+    /**
+     * A sample reads a whole table's texts. With every worker at it, the store serves no one else.
+     */
+    private static final int SAMPLING_WORKERS = 8;
+
+    @Override
+    public boolean isFresh() {
+      return caller.isFresh();
+    }
+
+    @Override
+    public int mostScanningWorkers() {
+      return SAMPLING_WORKERS;
+    }
+  }
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
@@ -63,7 +82,7 @@ record Executions(Scope scope) {
                 plan.plan(),
                 looksUp ? scope.context(ModelSettings.Cache.ONLY) : scope.context(),
                 rows,
-                purpose.isAside() ? scope.caller()::isFresh : scope.submitter());
+                purpose.isAside() ? new Aside(scope.caller()) : scope.submitter());
     scope.activity().attach(plan, execution, purpose);
     return new RowStream() {
       private boolean paced;

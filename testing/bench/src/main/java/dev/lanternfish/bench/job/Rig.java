@@ -143,13 +143,12 @@ final class Rig implements AutoCloseable {
   /** Submits the job, and waits for its commit through the loss of any coordinator. */
   Duration runJob(String table) throws SQLException, InterruptedException {
     long start = System.nanoTime();
-    try (Sql sql = connect()) {
-      sql.run("SUBMIT JOB " + table + " AS " + job.statement(table));
-    }
     for (int attempt = 1; ; attempt++) {
       try (Sql sql = connect()) {
         // A power cut leaves the connection open. A live one carries notices of the progress.
         sql.connection().setNetworkTimeout(Runnable::run, 60_000);
+        // Its name is its receipt, so it runs once however often it is submitted.
+        sql.run("SUBMIT JOB " + table + " AS " + job.statement(table));
         sql.run("WAIT FOR JOB " + table);
         return Duration.ofNanos(System.nanoTime() - start);
       } catch (SQLException e) {
