@@ -40,9 +40,12 @@ the workers that they have used, and 400 workers run the job as fast as 20. But 
 Reserved memory let it start, but the gateway's queue was fair among users, and 300 users get 40 calls a second each. In simulation a `LIMIT 100` took 8 to 12 s.
 Favouring statements that have had little service would favour all 300 for their first minute. So the planner's estimate decides, and a statement that passes twice the bound loses its place.
 
-That was not enough. On 80 machines small queries still waited until the large ones were cancelled: p50 29 s, with 60% of the quota used. I suspected the owners' memory, which was nearly empty.
+That was not enough. On 80 machines small queries still waited until the large ones were cancelled: p50 29 s, with 60% of the quota used. I suspected the owners' memory, which on average was nearly empty.
 A coordinator's one network thread was at 95%. An owner needs a grant before it sends, and each small query's first report brought all 150 of that coordinator's accounts along, from each of 30 owners.
 Beyond 16 accounts, an urgent report now carries only the urgent ones, and the rest take turns. The simulation had shown the ledgers' cost, about a core, and I had let it pass.
+
+That thread then ran at 55%, and small queries waited as before, so it was not the only cause. They stop at about 80 of their 100 rows, which points to a few owners. One suspect is `Room`, where 300 statements that each count as small can fill
+the quarter that is kept for small ones.
 
 ## A first `GROUP BY`
 
