@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.proxy;
 
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -27,7 +28,7 @@ public interface Passes {
   /** Any thread may call it. */
   void checkNotCancelled();
 
-  boolean mayCall();
+  ModelSettings.Cache cache();
 
   /** What a job's first run made under this name. Other statements just make it. */
   byte[] once(String name, Supplier<byte[]> make);

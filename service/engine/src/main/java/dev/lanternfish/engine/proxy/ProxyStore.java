@@ -56,11 +56,10 @@ public final class ProxyStore {
   /**
    * The first proxy for these rows, or else the newest for the same question.
    *
-   * @param now the statement's, so that a job's proxy does not expire between its runs
+   * @param oldest those stored before this are left out
    */
-  Optional<Stored> find(ProxySite.Eligible site, String user, Instant now) {
+  Optional<Stored> find(ProxySite.Eligible site, String user, Instant oldest) {
     List<ObjectStore.Listed> all = store.list(folder(site, user));
-    Instant oldest = now.minus(site.site().model().cacheTtl());
     List<ObjectStore.Listed> proxies =
         all.stream()
             .filter(each -> !each.key().endsWith(AUDITED) && each.modified().isAfter(oldest))

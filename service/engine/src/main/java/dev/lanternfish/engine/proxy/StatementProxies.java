@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.ProxyUse;
 import dev.lanternfish.engine.activity.Purpose;
 import dev.lanternfish.planner.PlannedQuery;
@@ -117,8 +118,7 @@ public final class StatementProxies {
     for (ProxySite site : plan.proxySites()) {
       if (obstacle(site) instanceof String reason) {
         asksAll(site, reason);
-      } else if (store.find((ProxySite.Eligible) site, user.get(), now).orElse(null)
-          instanceof ProxyStore.Stored found) {
+      } else if (find((ProxySite.Eligible) site).orElse(null) instanceof ProxyStore.Stored found) {
         remark(site, "its stored proxy left %.0f%% of the rows to the model", percent(found));
       } else {
         long rows = Sample.count((ProxySite.Eligible) site, passes);
@@ -162,7 +162,8 @@ public final class StatementProxies {
   private @Nullable String obstacle(ProxySite site) {
     return switch (site) {
       case ProxySite.Ineligible ineligible -> ineligible.reason();
-      case ProxySite.Eligible _ when !passes.mayCall() -> "model_cache is 'only'";
+      case ProxySite.Eligible _ when passes.cache() == ModelSettings.Cache.ONLY ->
+          "model_cache is 'only'";
       case ProxySite.Eligible eligible -> {
         int labels = teacher(eligible).labels().size();
         yield labels < 2 || labels > Learner.MOST_LABELS
@@ -172,8 +173,14 @@ public final class StatementProxies {
     };
   }
 
+  /** By the statement's own time, so that a job's proxy serves all its runs. */
+  private Optional<ProxyStore.Stored> find(ProxySite.Eligible site) {
+    boolean fresh = passes.cache() == ModelSettings.Cache.OFF;
+    return store.find(site, user.get(), fresh ? now : now.minus(site.site().model().cacheTtl()));
+  }
+
   private Optional<ProxyStore.Stored> obtain(ProxySite.Eligible site) {
-    ProxyStore.Stored found = store.find(site, user.get(), now).orElse(null);
+    ProxyStore.Stored found = find(site).orElse(null);
     if (found != null && found.calibrated()) {
       if (!found.audited()) {
         Supplier<List<Slice>> drawn =

@@ -81,8 +81,8 @@ record ProxiedQueries(Scope scope, Executions executions) implements Passes {
   }
 
   @Override
-  public boolean mayCall() {
-    return scope.caller().settings().models().cache() != ModelSettings.Cache.ONLY;
+  public ModelSettings.Cache cache() {
+    return scope.caller().settings().models().cache();
   }
 
   @Override

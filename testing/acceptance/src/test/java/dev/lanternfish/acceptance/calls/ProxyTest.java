@@ -196,6 +196,9 @@ class ProxyTest {
     assertThat(CLUSTER.gateway().stats().arrivals).isZero();
     sql.run(query);
     assertThat(explain(query)).contains("its stored proxy left");
+    sql.run("SET model_cache = off");
+    assertThat(explain(query)).contains("a proxy will be learned");
+    sql.run("RESET model_cache");
 
     sql.run(
         "CREATE USER ana PASSWORD 'a long passphrase'; GRANT SELECT ON tickets TO ana; GRANT USAGE ON MODEL small TO ana");
