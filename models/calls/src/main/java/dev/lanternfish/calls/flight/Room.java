@@ -21,6 +21,7 @@ final class Room {
   private final long limit;
   private final Texts texts;
   private final AtomicLong bytes = new AtomicLong();
+  private int holders;
 
   Room(long memoryBytes, Spool spool) {
     limit = memoryBytes;
@@ -44,7 +45,8 @@ final class Room {
       boolean spools = texts.wouldSpool(textBytes);
       long size = overhead + (spools ? 0L : textBytes);
       long all = bytes.getPlain();
-      boolean small = held == 0 || held + size <= limit / SMALL_SHARE_ONE_IN;
+      // However many there are, those that count as small cannot fill the last quarter.
+      boolean small = held == 0 || held + size <= limit / Math.max(SMALL_SHARE_ONE_IN, 8L * holders);
       return (small ? all < limit : all + size <= limit / 4 * 3)
           && (!spools || spooled < DISK_BYTES);
     }
@@ -73,6 +75,7 @@ final class Room {
     }
 
     void hold(long change) {
+      holders += Long.signum(held + change) - Long.signum(held);
       held += change;
       checkState(held >= 0, "more memory was given back than was held");
       bytes.setRelease(bytes.getPlain() + change);
