@@ -44,8 +44,9 @@ That was not enough. On 80 machines small queries still waited until the large o
 A coordinator's one network thread was at 95%. An owner needs a grant before it sends, and each small query's first report brought all 150 of that coordinator's accounts along, from each of 30 owners.
 Beyond 16 accounts, an urgent report now carries only the urgent ones, and the rest take turns. The simulation had shown the ledgers' cost, about a core, and I had let it pass.
 
-That thread then ran at 55%, and small queries waited as before, so it was not the only cause. They stop at about 80 of their 100 rows, which points to a few owners. One suspect is `Room`, where 300 statements that each count as small can fill
-the quarter that is kept for small ones.
+That thread then ran at 55%, and small queries waited as before, so it was not the only cause. They stop at about 80 of their 100 rows, which points to a few owners. I suspected `Room`, where 300 statements that each counted as small could fill
+the quarter that is kept for small ones. That gap was real and is closed, but closing it did not help. Four owners that I then sampled had no idle CPU, and on three the calls thread got
+about 9% of the machine's one core; scan drivers and the compiler took most of the rest. Not yet tried: keeping scans off owners, or favouring that thread.
 
 ## A first `GROUP BY`
 

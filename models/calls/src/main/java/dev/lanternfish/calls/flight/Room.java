@@ -46,7 +46,8 @@ final class Room {
       long size = overhead + (spools ? 0L : textBytes);
       long all = bytes.getPlain();
       // However many there are, those that count as small cannot fill the last quarter.
-      boolean small = held == 0 || held + size <= limit / Math.max(SMALL_SHARE_ONE_IN, 8L * holders);
+      boolean small =
+          held == 0 || held + size <= limit / Math.max(SMALL_SHARE_ONE_IN, 8L * holders);
       return (small ? all < limit : all + size <= limit / 4 * 3)
           && (!spools || spooled < DISK_BYTES);
     }
