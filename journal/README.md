@@ -22,7 +22,7 @@ version is now [measured against the last release](../docs/benchmarks.md#against
 
 | Area | Records |
 |---|---|
-| Fewest calls | [call lifting](call-lifting.md), [stopping early](stopping-early.md), [the learned proxy](learned-proxy.md), [checked packing](checked-packing.md), [large groups](large-groups.md), [what is stored](explain-stored-answers.md), [the second night](second-night.md) |
+| Fewest calls | [call lifting](call-lifting.md), [stopping early](stopping-early.md), [the learned proxy](learned-proxy.md), [checked packing](checked-packing.md), [the whole table](whole-table.md), [large groups](large-groups.md), [what is stored](explain-stored-answers.md), [the second night](second-night.md) |
 | Paying once | [the call path](call-path.md), [an answer's identity](answer-identity.md), [answer store](answer-store.md), [reading answers through](answers-read-through.md), [blame](blame.md), [daily limits](daily-limits.md) |
 | A full quota | [call operator](call-operator.md), [idle permits pull rows](idle-permits-pull-rows.md), [token limits](token-limits.md), [hedging](hedging.md), [moving shares](moving-shares.md), [growing and restarting](growing-and-restarting.md), [room and breadth](room-and-breadth.md), [the CPU of a call](cpu-of-a-call.md), [eighty workers](eighty-workers.md) |
 | Faults | [keeper](keeper.md), [a hold by votes](hold-by-votes.md), [recovery](recovery.md), [jobs](jobs-exactly-once.md), [durable pieces](durable-pieces.md), [a long night](long-night.md), [memory](operator-memory.md), [stopping functions](stopping-functions.md) |
