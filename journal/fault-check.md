@@ -102,10 +102,53 @@ The check starts itself again in a namespace of its own, and refuses to configur
 
 ## Runs
 
+### The latest
+
+These follow position deletes, the data cache, stand-ins, and settling with only the nodes that took part. All but 8101 have the eight further clients.
+The local runs shared 32 cores with other work, at a load of 20 to 65. The quota was 2,000 requests/s, except in 8105.
+
+| seed | commit | options | faults | requests | busiest second | `RETURNING`s, refreshes, jobs under a LIMIT | violations |
+|---|---|---|---|---|---|---|---|
+| 8101 | 05206a0a | `--network --minio --http 2 --round-trip 80ms` | 26 | 563,398 | 1,992 | | 0 |
+| 8102 | ab418f15, with the new clients | | 6 | 142,660 | 1,992 | 26, 48, 7 | 0 |
+| 8103 | f61c4fb3 | as 8101 | 26 | 595,005 | 1,992 | 125, 186, 18 | 0 |
+| 8104 | with three planted defects | | 3 | 103,157 | 1,992 | | 63 |
+| 8105 | c93abd50 | `--network --workers 5 --quota 1200`; every fault hits a worker | 16 | 221,596 | 1,196 | 108, 201, 10 | 0 |
+| 8106 | c93abd50 | `--minio` | | | | | no verdict: in a container, MinIO does not start on loopback addresses |
+| 8201 | bfc4ae79 | as 8101 | 26 | 556,627 | 1,992 | 139, 142, 24 | 0 |
+| 8202 | bfc4ae79 | | 16 | 283,951 | 1,992 | 99, 186, 14 | 0 |
+| 8203 | bfc4ae79 | 14 machines, `--seconds 420 --workers 6` | 13 | 574,417 | 1,992 | 77, 94, 24 | 0 |
+| 8204 | fd971171 | `--http 2 --round-trip 80ms` | 16 | 295,944 | 1,992 | 123, 238, 14 | 0 |
+
+**The planted defects** were each found by their own rule. A refresh that overlooks a file's new position deletes gave 46 violations, a worker
+that leaves some segments of answers out of the store 11, and a statement that is settled without its workers 6.
+
+**The 14 virtual machines** were 6 workers, 3 coordinators and a four-node MinIO with `MINIO_FS_OSYNC=on`, of 2 cores each, and one of 6 cores for the gateway
+and the clients. With faults further apart, 162 bills were judged, and only 126 of 371 LIMITs had an excuse for repeats.
+
+| kind | faults |
+|---|---|
+| Power loss, dropping unsynced writes | A worker; a MinIO node; all nodes and all of MinIO within 2 s, after which calls stopped for 18 s |
+| The same, and its directory wiped | A worker; a coordinator |
+| Pauses of 7 s | A worker; all coordinators |
+| Cuts of 13 to 15 s | The first keeper from the other nodes; the nodes in two; a coordinator and a worker from the store |
+| A one-way cut of 1.6 s | The workers to the gateway |
+| Clock steps of 10 minutes, and back | All coordinators ahead for 15 s; a worker behind for 12 s |
+
+Seen, though no promise is broken:
+
+- **MinIO can stay stuck after a freeze.** In 8103 statements on all coordinators waited 82 s more after a 15 s pause of the store, although a keeper was
+  chosen at once. We suspected our own retries. But MinIO alone, with three `curl` clients racing to create numbered keys and three reading, left the next key
+  unanswered for 120 s after 1 of 12 such pauses, and for at most 0.4 s after the others. We infer a stale lock on the key that was being written.
+- Three statements that had waited through that then lost one race for the catalog, and failed with 40001 and "other commits kept coming first". The
+  SQLSTATE is right, but the message blames the wrong thing.
+- In 8203, while a coordinator and one of six workers were cut off from the store, calls ran at under a quarter of the quota in most seconds. The cause was not found.
+- In 8203, some reads of the ledger's many small files took 24 to 28 s.
+
 ### After the rebuild
 
-Every run since the call path, the answer store, the keeper's hold and jobs were rebuilt is listed. Each had 4 workers and 3 coordinators, on one
-machine of 32 cores that other work kept busy, with a load of 15 to 150. The last four are of the finished code, at 38fa56b2 and 1a16a640.
+These are all the earlier runs since the call path, the answer store, the keeper's hold and jobs were rebuilt. Each had 4 workers and 3 coordinators, on one
+machine of 32 cores that other work kept busy, with a load of 15 to 150. The last four are at 38fa56b2 and 1a16a640.
 
 | seed | options | faults | requests | busiest second | jobs | users revoked | clients vanished | violations |
 |---|---|---|---|---|---|---|---|---|
@@ -249,7 +292,9 @@ calls were counted came near enough to a fault to have this excuse.
 - A kill seldom lands inside a commit: a run has a handful of writes with an unknown fate at most.
 - Its jobs have 8 s of the quota to do, so it cannot show that a failure's cost stays flat in a long job, nor does it count repeated scans.
   `DurableJobsTest` covers pieces.
-- On one machine it cuts no power and steps no clock. Those faults were last inflicted before the rebuild.
+- On one machine it cuts no power and steps no clock.
+- It reads bills in `system.queries`, not in `system.usage`, and does not judge those of statements that met a fault of a node.
+- It does not use `agreement`, `ai_agg` or schedules.
 - The rules do not time statements during a fault. The stalled reads and the halved rate were found by reading the
   record.
 
