@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.exchange;
 
+import dev.lanternfish.core.Crc32c;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.page.PageCodec;
@@ -13,7 +14,6 @@ import io.trino.spi.Page;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The form in which a stage leaves its rows in the store: compressed pages in the order of their
@@ -41,12 +41,12 @@ final class StagedFile {
             plain.byteArray(), plain.byteArrayOffset(), plain.length(), packed, 0, packed.length);
     return new Packed(
         new Frame(
-            bucket, page.getPositionCount(), length, plain.length(), checksum(packed, 0, length)),
+            bucket, page.getPositionCount(), length, plain.length(), Crc32c.of(packed, 0, length)),
         Slices.wrappedBuffer(packed, 0, length));
   }
 
   static Page unpack(Frame frame, byte[] bytes, int offset, String uri) {
-    require(checksum(bytes, offset, frame.length()) == frame.checksum(), uri);
+    require(Crc32c.of(bytes, offset, frame.length()) == frame.checksum(), uri);
     byte[] plain = new byte[frame.pageBytes()];
     ZstdDecompressor.create().decompress(bytes, offset, frame.length(), plain, 0, plain.length);
     return PageCodec.decode(Slices.wrappedBuffer(plain));
@@ -59,7 +59,7 @@ final class StagedFile {
       out.putInt(frame.bucket()).putInt(frame.rows()).putInt(frame.length());
       out.putInt(frame.pageBytes()).putInt(frame.checksum());
     }
-    return out.putInt(length).putInt(checksum(out.array(), 0, length)).array();
+    return out.putInt(length).putInt(Crc32c.of(out.array(), 0, length)).array();
   }
 
   static List<Frame> readIndex(ObjectStore.Reader file, long fileBytes, String uri) {
@@ -69,18 +69,12 @@ final class StagedFile {
     require(length > 0 && length <= fileBytes - TRAILER_BYTES, uri);
     ByteBuffer in = ByteBuffer.allocate(length);
     file.readFully(fileBytes - TRAILER_BYTES - length, in.array(), 0, length);
-    require(checksum(in.array(), 0, length) == trailer.getInt(), uri);
+    require(Crc32c.of(in.array(), 0, length) == trailer.getInt(), uri);
     List<Frame> frames = new ArrayList<>();
     while (in.hasRemaining()) {
       frames.add(new Frame(in.getInt(), in.getInt(), in.getInt(), in.getInt(), in.getInt()));
     }
     return frames;
-  }
-
-  private static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 
   private static void require(boolean intact, String uri) {

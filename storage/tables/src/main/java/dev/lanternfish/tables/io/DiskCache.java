@@ -9,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Policy;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.lanternfish.core.Crc32c;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.micrometer.core.instrument.Counter;
@@ -25,7 +26,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -209,8 +209,6 @@ public final class DiskCache implements RangeCache {
   }
 
   private static int crc(Slice bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.byteArray(), bytes.byteArrayOffset(), bytes.length());
-    return (int) crc.getValue();
+    return Crc32c.of(bytes.byteArray(), bytes.byteArrayOffset(), bytes.length());
   }
 }

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.lanternfish.core.Crc32c;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import io.airlift.slice.Slice;
@@ -10,7 +11,6 @@ import io.airlift.slice.Slices;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * A CRC-32C for each block of a Parquet file, whatever it holds: pages, their headers or the
@@ -49,7 +49,7 @@ public final class Checksums {
     }
     Arrays.stream(blocks).forEach(out::putInt);
     out.putLong(covered).putInt(footerLength);
-    out.putInt(crc(out.array(), 0, out.position())).put(MARK);
+    out.putInt(Crc32c.of(out.array(), 0, out.position())).put(MARK);
     int added = out.position();
     out.put((byte) 0).putInt(footerLength + added).put("PAR1".getBytes(US_ASCII));
     return Arrays.copyOf(out.array(), out.position());
@@ -90,7 +90,7 @@ public final class Checksums {
     byte[] bytes = read(file, from, Math.toIntExact(to - from)).array();
     for (long start = from; start < Math.min(to, covered); start += BLOCK_BYTES) {
       int size = (int) Math.min(BLOCK_BYTES, covered - start);
-      if (crc(bytes, (int) (start - from), size) != blocks[(int) (start / BLOCK_BYTES)]) {
+      if (Crc32c.of(bytes, (int) (start - from), size) != blocks[(int) (start / BLOCK_BYTES)]) {
         throw StoreException.damaged(uri, null);
       }
     }
@@ -109,11 +109,5 @@ public final class Checksums {
     byte[] bytes = new byte[length];
     file.readFully(position, bytes, 0, length);
     return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-  }
-
-  private static int crc(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
   }
 }
