@@ -9,6 +9,7 @@
 
   <!-- A module depends only on modules listed before it. -->
   <modules>
+    <module>testing/known-bugs</module>
     <module>foundation/core</module>
     <module>query/expr</module>
     <module>query/plan</module>
@@ -259,6 +260,23 @@
   </build>
 
   <profiles>
+    <!-- Every module that has tests can mark one with @KnownBug. -->
+    <profile>
+      <id>tested</id>
+      <activation>
+        <file>
+          <exists>src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.lanternfish</groupId>
+          <artifactId>lanternfish-known-bugs</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- Error Prone on all code and NullAway on the main source. The launcher's build passes -Dquick. -->
     <profile>
       <id>lint</id>
