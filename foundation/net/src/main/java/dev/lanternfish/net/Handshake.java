@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   /** "LF" and the protocol's version. The preamble is this and one byte of flags. */
-  static final int MAGIC = 0x4c_46_02;
+  static final int MAGIC = 0x4c_46_03;
 
   static final int PREAMBLE_BYTES = 4;
   static final int TLS_FLAG = 1;

@@ -26,7 +26,7 @@ import java.util.function.Function;
  */
 public final class StageKey {
   /** Raise it when staged files, or the pages in them, change their form. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** Leaves out what may change between runs without changing a row. */
   private static final ObjectMapper ESSENTIALS =
