@@ -16,7 +16,7 @@ public record TableColumn(String name, SqlType type, boolean notNull, @Nullable 
   }
 
   /** Whether a row that was written without this column is as good as one that left it out. */
-  boolean acceptsAbsence() {
+  public boolean acceptsAbsence() {
     return !notNull && defaultSql == null;
   }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ public final class BinaryFormat {
 
   private static final int NEGATIVE = 0x4000;
   private static final String JSONB_VERSION = "\1";
+  private static final Set<Kind> SENT_AS_TEXT =
+      Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME, Kind.JSON, Kind.UNKNOWN);
 
   private BinaryFormat() {}
 
@@ -173,7 +176,8 @@ public final class BinaryFormat {
 
   private static List<@Nullable Object> readArray(SqlType type, ByteBuffer in) {
     int dimensions = in.getInt();
-    in.getLong(); // The flag for NULLs, and the element type, which the caller knows.
+    in.getInt(); // The flag for NULLs.
+    int elementOid = in.getInt();
     List<@Nullable Object> elements = new ArrayList<>();
     if (dimensions == 0) {
       return elements;
@@ -184,9 +188,22 @@ public final class BinaryFormat {
     }
     for (int i = 0; i < count; i++) {
       int length = in.getInt();
+      if (length >= 0 && !readsAs(elementOid, type.elementType())) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "binary data has array element type %d instead of expected %d (%s)"
+                .formatted(elementOid, type.elementType().oid(), type.elementType()));
+      }
       elements.add(length < 0 ? null : decode(type.elementType(), take(in, length)));
     }
     return elements;
+  }
+
+  /** Whether a value sent as the type of this OID means the same when read as the other. */
+  private static boolean readsAs(int oid, SqlType type) {
+    return oid == type.oid()
+        || (SENT_AS_TEXT.contains(type.kind())
+            && SENT_AS_TEXT.stream().anyMatch(kind -> SqlType.of(kind).oid() == oid));
   }
 
   /** On the wire, the greatest and the least number are the two infinities. */

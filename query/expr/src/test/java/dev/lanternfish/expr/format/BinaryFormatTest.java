@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.TypeNames;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,5 +58,25 @@ class BinaryFormatTest {
         .isEqualTo(text);
     assertThatThrownBy(() -> BinaryFormat.decode(type, Arrays.copyOf(bytes, bytes.length - 1)))
         .isInstanceOf(SqlException.class);
+  }
+
+  @Test
+  void anArrayOfAnotherElementTypeIsRefused() {
+    byte[] integers = BinaryFormat.encode(SqlType.arrayOf(SqlType.INTEGER), List.of(1L, 2L));
+    assertThatThrownBy(() -> BinaryFormat.decode(SqlType.arrayOf(SqlType.REAL), integers))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DATATYPE_MISMATCH));
+  }
+
+  @Test
+  void anArrayIsTakenIfItsElementsReadTheSame() {
+    SqlType texts = SqlType.arrayOf(SqlType.TEXT);
+    SqlType varchars = SqlType.arrayOf(SqlType.of(Kind.VARCHAR));
+    assertThat(BinaryFormat.decode(varchars, BinaryFormat.encode(texts, List.of("a"))))
+        .isEqualTo(List.of("a"));
+    List<Object> nulls = Collections.singletonList(null);
+    assertThat(
+            BinaryFormat.decode(SqlType.arrayOf(SqlType.REAL), BinaryFormat.encode(texts, nulls)))
+        .isEqualTo(nulls);
   }
 }

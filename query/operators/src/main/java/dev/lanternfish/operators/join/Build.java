@@ -1,6 +1,7 @@
 package dev.lanternfish.operators.join;
 
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.expr.vector.Vector;
 import dev.lanternfish.operators.stage.Pages;
 import dev.lanternfish.operators.stage.Stage;
 import dev.lanternfish.plan.JoinKind;
@@ -29,8 +30,11 @@ final class Build implements Stage {
   @Override
   public Iterator<Page> add(Page page) {
     empty = false;
-    hasNullKey |=
-        spec.kind() == JoinKind.IN_MARK && page.getBlock(spec.rightKeys().getFirst()).hasNull();
+    if (spec.kind() == JoinKind.IN_MARK) {
+      // Block.hasNull would also see the entries of a dictionary that no row refers to.
+      int key = spec.rightKeys().getFirst();
+      hasNullKey |= Vector.of(spec.rightTypes().get(key), page.getBlock(key)).nulls() != null;
+    }
     if (spilled != null) {
       spilled.right().add(page);
     } else if (!table.add(page, context.memory())) {

@@ -4,9 +4,13 @@ import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.PageSink;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.Transaction;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
+import io.trino.spi.block.RunLengthEncodedBlock;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The rows of consecutive {@code INSERT ... VALUES} into one table, not yet in a file. Drivers send
@@ -26,7 +30,9 @@ final class HeldRows {
 
   /** Whether rows made for that table can join these. */
   boolean accepts(Table other) {
-    return rows.getSizeInBytes() < MAX_BYTES && isSameAs(other);
+    return rows.getSizeInBytes() < MAX_BYTES
+        && other.id().equals(table.id())
+        && other.columns().equals(table.columns());
   }
 
   void add(Page page) {
@@ -41,18 +47,32 @@ final class HeldRows {
     Table now =
         transaction
             .table(table.name())
-            .filter(this::isSameAs)
+            .filter(this::fitsIn)
             .orElseThrow(
                 () ->
                     new ConflictException(
                         "another transaction changed or dropped table \"" + table.name() + "\""));
     try (PageSink sink = storage.sink(now.writeTarget())) {
-      sink.append(rows.build());
+      Page page = rows.build();
+      for (TableColumn added : addedTo(now)) {
+        page =
+            page.appendColumn(
+                RunLengthEncodedBlock.create(
+                    added.type().blockType(), null, page.getPositionCount()));
+      }
+      sink.append(page);
       transaction.append(now.name(), sink.finish());
     }
   }
 
-  private boolean isSameAs(Table other) {
-    return other.id().equals(table.id()) && other.columns().equals(table.columns());
+  /** Whether it is the same table, apart from new columns that these rows can do without. */
+  private boolean fitsIn(Table now) {
+    return now.id().equals(table.id())
+        && Collections.indexOfSubList(now.columns(), table.columns()) == 0
+        && addedTo(now).stream().allMatch(TableColumn::acceptsAbsence);
+  }
+
+  private List<TableColumn> addedTo(Table now) {
+    return now.columns().subList(table.columns().size(), now.columns().size());
   }
 }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +105,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     }
     for (Iterator<ParsedStatement> rest = script.iterator(); rest.hasNext(); ) {
       var portal = new Portal(rest.next(), List.of(), null);
-      transaction.checkMayRun(portal.statement());
-      runner.run(portal, maxRows, () -> !rest.hasNext());
+      transaction.attempt(
+          portal.statement(), () -> runner.run(portal, maxRows, () -> !rest.hasNext()));
       runner.end(portal);
       afterEach.accept(requireNonNull(portal.activity()));
     }
@@ -126,8 +127,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       return;
     }
     ParsedStatement statement = script.getFirst();
-    transaction.checkMayRun(statement.statement());
-    statements.add(name, new Prepared(statement, runner.describe(statement, declaredTypes)));
+    transaction.attempt(
+        statement.statement(),
+        () ->
+            statements.add(
+                name, new Prepared(statement, runner.describe(statement, declaredTypes))));
   }
 
   @Override
@@ -140,12 +144,10 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       String portal, String statement, List<Expr.Constant> parameters, List<Format> formats) {
     requestBegun();
     Prepared prepared = statements.get(statement);
-    if (prepared.parsed() != null) {
-      transaction.checkMayRun(prepared.parsed().statement());
-    }
     RowShape shape =
         prepared.signature().columns().map(columns -> new RowShape(columns, formats)).orElse(null);
-    portals.add(portal, new Portal(prepared.parsed(), parameters, shape));
+    var bound = new Portal(prepared.parsed(), parameters, shape);
+    transaction.attempt(bound.statement(), () -> portals.add(portal, bound));
   }
 
   @Override
@@ -157,13 +159,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   public void execute(String name, long maxRows) {
     requestBegun();
     Portal portal = portals.get(name);
-    transaction.checkMayRun(portal.statement());
-    runner.run(
-        portal,
-        maxRows == 0 ? Long.MAX_VALUE : maxRows,
+    BooleanSupplier isLast =
         () ->
             (portal.shape().isEmpty() || portal.statement() instanceof DataStatement.Changing)
-                && client.syncFollows());
+                && client.syncFollows();
+    transaction.attempt(
+        portal.statement(),
+        () -> runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, isLast));
   }
 
   @Override
@@ -370,6 +372,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void closePortalsAfter(long made) {
     portals.removeAfter(made, Portal::isHeld);
+  }
+
+  @Override
+  public void stopPortalsAfter(long made) {
+    portals.valuesAfter(made).filter(portal -> !portal.isHeld()).forEach(runner::end);
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.RowShape;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.StaleStatementException;
+import dev.lanternfish.pgwire.WireTypes;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -343,8 +344,13 @@ final class PortalRunner {
   }
 
   private static boolean sameColumns(List<Column> told, List<Column> actual) {
-    return Lists.transform(told, column -> List.of(column.name(), column.type().oid()))
-        .equals(Lists.transform(actual, column -> List.of(column.name(), column.type().oid())));
+    return Lists.transform(told, PortalRunner::asDescribed)
+        .equals(Lists.transform(actual, PortalRunner::asDescribed));
+  }
+
+  /** Drivers keep all of this, and round values to the scale that they were told. */
+  private static List<Object> asDescribed(Column column) {
+    return List.of(column.name(), column.type().oid(), WireTypes.modifier(column.type()));
   }
 
   /** Returns the tag, or nothing if the row limit was reached. */

@@ -62,7 +62,12 @@ final class Registry<T> {
   }
 
   Stream<T> values() {
-    return entries.values().stream().map(Numbered::value);
+    return valuesAfter(0);
+  }
+
+  /** What came after {@link #added} gave this count. */
+  Stream<T> valuesAfter(long count) {
+    return entries.values().stream().filter(entry -> entry.number() > count).map(Numbered::value);
   }
 
   T get(String name) {

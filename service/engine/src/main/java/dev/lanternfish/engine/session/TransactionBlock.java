@@ -49,6 +49,9 @@ final class TransactionBlock {
     /** Closes all but the first so many that were made. */
     void closePortalsAfter(long made);
 
+    /** Stops what those portals run. They stay, so that using one says why it cannot be. */
+    void stopPortalsAfter(long made);
+
     /** Lets the cursors WITH HOLD outlive the transaction, which has committed. */
     void holdCursors();
 
@@ -64,6 +67,9 @@ final class TransactionBlock {
   private SessionSettings settingsAtStart;
   private @Nullable Instant started;
   private @Nullable Work work;
+
+  /** Why a SAVEPOINT failed, until the client rolls back to before it. */
+  private @Nullable SqlException savepointFailure;
 
   /** Whether the running statement has yet to read the store. */
   private boolean stale;
@@ -190,8 +196,26 @@ final class TransactionBlock {
     return newest == null ? current.catalog() : current.definitionsOn(newest);
   }
 
+  /**
+   * Takes any step of a statement, from preparing it to running it. Drivers use one name for a
+   * savepoint before each statement. So if a SAVEPOINT fails, its name must not go on to mean an
+   * earlier one: a rollback to that would undo statements that the client takes for done.
+   */
+  void attempt(@Nullable Statement statement, Runnable step) {
+    checkMayRun(statement);
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      if (statement instanceof TransactionStatement.Savepoint failed && status != Status.IDLE) {
+        savepoints.removeIf(earlier -> earlier.name().equals(failed.name()));
+        savepointFailure = SqlException.from(e);
+      }
+      throw e;
+    }
+  }
+
   /** Fails in a transaction that has failed, unless the statement ends it. */
-  void checkMayRun(@Nullable Statement statement) {
+  private void checkMayRun(@Nullable Statement statement) {
     if (status == Status.FAILED
         && statement != null
         && !(statement instanceof TransactionStatement.Commit
@@ -229,7 +253,10 @@ final class TransactionBlock {
         }
         yield "SET";
       }
-      case TransactionStatement.Commit _ -> finish(status != Status.FAILED);
+      case TransactionStatement.Commit _ -> {
+        refuseIfSavepointFailed();
+        yield finish(status != Status.FAILED);
+      }
       case TransactionStatement.Rollback _ -> finish(false);
       case TransactionStatement.Savepoint savepoint -> {
         addSavepoint(savepoint.name());
@@ -269,12 +296,24 @@ final class TransactionBlock {
       rollBack();
     } else {
       status = Status.FAILED;
+      host.stopPortalsAfter(savepoints.isEmpty() ? 0 : savepoints.getLast().portals());
     }
   }
 
   void rollBack() {
     settings = settingsAtStart;
     end();
+  }
+
+  /** A driver hides that it could not recover, so a quiet ROLLBACK would pass for a commit. */
+  private void refuseIfSavepointFailed() {
+    SqlException failure = savepointFailure;
+    if (failure != null) {
+      rollBack();
+      throw new SqlException(
+          SqlState.TRANSACTION_ROLLBACK,
+          "the transaction was rolled back, since a SAVEPOINT failed: " + failure.getMessage());
+    }
   }
 
   private String finish(boolean commit) {
@@ -320,6 +359,7 @@ final class TransactionBlock {
     closeWork();
     rerun.clear();
     savepoints.clear();
+    savepointFailure = null;
     settingsAtStart = settings;
     started = null;
     status = Status.IDLE;
@@ -383,7 +423,9 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + MAX_SAVEPOINTS + " savepoints");
     }
-    savepoints.add(new Savepoint(name, work().mark(), settings, host.portalsMade()));
+    // A newer snapshot could show a conflict, which is for the next statement to report.
+    Work staged = work == null ? work() : work;
+    savepoints.add(new Savepoint(name, staged.mark(), settings, host.portalsMade()));
   }
 
   private void rollBackTo(int index) {
@@ -392,6 +434,7 @@ final class TransactionBlock {
     settings = savepoint.settings();
     host.closePortalsAfter(savepoint.portals());
     savepoints.subList(index + 1, savepoints.size()).clear();
+    savepointFailure = null;
     status = Status.IN_TRANSACTION;
   }
 

@@ -295,4 +295,20 @@ class SessionsTest {
     first.run("DROP TABLE lake");
     assertThat(first.number("SELECT count(*) FROM elsewhere")).isEqualTo(2);
   }
+
+  @Test
+  void aPreparedStatementFollowsAColumnsNewScale() throws Exception {
+    first.run("CREATE TABLE rates AS SELECT 1.5::numeric(5, 1) AS rate");
+    try (var read = first.connection().prepareStatement("SELECT rate FROM rates")) {
+      // The driver prepares a statement on the server at its fifth run.
+      for (int i = 0; i < 8; i++) {
+        read.executeQuery().close();
+      }
+      second.run("ALTER TABLE rates ALTER rate TYPE numeric(9, 4); UPDATE rates SET rate = 1.2345");
+      try (var rows = read.executeQuery()) {
+        rows.next();
+        assertThat(rows.getObject(1)).hasToString("1.2345");
+      }
+    }
+  }
 }

@@ -85,6 +85,25 @@ class DialectTest {
   }
 
   @Test
+  void inSeesOnlyTheNullsThatItsSubqueryReturns() throws Exception {
+    try (SideBySide both = connect("not_in")) {
+      both.setUp(
+          "CREATE TABLE days AS SELECT nullif(n % 29, 0) AS day, 'd' || nullif(n % 29, 0) AS name FROM generate_series(1, 2000) n");
+      for (String test :
+          List.of(
+              "d NOT IN (SELECT day FROM days WHERE day IS NOT NULL)",
+              "d <> ALL (SELECT day FROM days WHERE day > 0)",
+              "'d' || d NOT IN (SELECT coalesce(name, '') FROM days)",
+              "'d' || d NOT IN (SELECT CASE WHEN day > 5 THEN name ELSE 'x' END FROM days)",
+              "d NOT IN (SELECT day FROM days)")) {
+        both.compare("SELECT d FROM generate_series(1, 31) d WHERE " + test, Scales.COMPARED);
+        both.compare("SELECT d, " + test + " FROM generate_series(1, 31) d", Scales.COMPARED);
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void writtenChangesAgree() throws Exception {
     try (SideBySide both = connect("public")) {
       both.setUp(
