@@ -9,20 +9,21 @@ import dev.lanternfish.store.Minio;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** The store that scripts/write-format-1-store made. */
+/** The stores that scripts/write-old-store made. */
 final class OldStore {
   static final String LOCATION = "s3://lanternfish/old";
 
   private OldStore() {}
 
-  static void upload(Minio minio, String location) throws IOException {
+  static void upload(String archive, Minio minio, String location) throws IOException {
     try (ObjectStore store = ObjectStores.open(location, minio.settings());
         ZipInputStream files =
-            new ZipInputStream(
-                requireNonNull(OldStore.class.getResourceAsStream("/format-1-store.zip")))) {
+            new ZipInputStream(requireNonNull(OldStore.class.getResourceAsStream("/" + archive)))) {
       for (ZipEntry file = files.getNextEntry(); file != null; file = files.getNextEntry()) {
         store.put(file.getName(), files.readAllBytes());
       }
@@ -30,6 +31,12 @@ final class OldStore {
   }
 
   static TestCluster clusterOn(Minio minio, String location) {
+    return clusterOn(minio, location, Map.of());
+  }
+
+  static TestCluster clusterOn(Minio minio, String location, Map<String, String> variables) {
+    Map<String, String> environment = new HashMap<>(Minio.CREDENTIALS);
+    environment.putAll(variables);
     return TestCluster.start(
         1,
         1,
@@ -41,6 +48,6 @@ final class OldStore {
                 new NodeConfig.Store(location, minio.endpoint()),
                 shape.workerMemory(),
                 shape.coordinatorMemory()),
-        Minio.CREDENTIALS);
+        environment);
   }
 }

@@ -124,7 +124,7 @@ class RestoreDrillTest {
   void aCopyOfTheLastReleasesStoreIsRefusedButCanBeRestoredFrom(@TempDir Path directory)
       throws Exception {
     String copy = "s3://lanternfish/copy";
-    OldStore.upload(minio, copy);
+    OldStore.upload("format-1-store.zip", minio, copy);
 
     assertThatThrownBy(() -> OldStore.clusterOn(minio, copy)).hasMessageContaining("is a copy");
 
