@@ -75,7 +75,7 @@ final class ClusterCommand {
       LocalCluster cluster = new LocalCluster(dir);
       // The options of a first start that failed are not kept.
       ClusterShape last =
-          cluster.shape().filter(_ -> cluster.wasServed()).orElse(ClusterShape.defaults(dir));
+          cluster.wasServed() ? cluster.shape().orElseThrow() : ClusterShape.defaults(dir);
       cluster.up(
           new ClusterShape(
               requireNonNullElse(workers, last.workers()),

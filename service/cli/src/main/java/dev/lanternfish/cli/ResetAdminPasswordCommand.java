@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.catalog.Upgrade;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalogs;
 import java.io.PrintWriter;
@@ -25,7 +26,10 @@ final class ResetAdminPasswordCommand implements Runnable {
   public void run() {
     String password = UUID.randomUUID().toString();
     try (ObjectStore store = options.open()) {
-      Bootstrap.resetAdministrator(Catalogs.openAndUpgrade(store, Upgrade.of(store)), password);
+      if (store instanceof DirectoryStore directory) {
+        directory.requireOwner("catalog");
+      }
+      Bootstrap.resetAdministrator(Catalogs.openUpgraded(store, Upgrade.of(store)), password);
     }
     new PrintWriter(requireNonNull(command).commandLine().getOut(), true).println(password);
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.sun.security.auth.module.UnixSystem;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.EOFException;
 import java.io.File;
@@ -46,6 +48,9 @@ public final class DirectoryStore implements ObjectStore {
 
   static final FileAttribute<?> FOLDER_MODE = mode("rwxrwx---");
 
+  /** At the root of a file system, and closed to all but root. */
+  private static final String LOST_AND_FOUND = "lost+found";
+
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
 
   private final Path root;
@@ -70,6 +75,23 @@ public final class DirectoryStore implements ObjectStore {
           && Files.isSameFile(root, Path.of(location.substring("file://".length())));
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  /** Refuses a folder of another user, who could not read the files that this process makes. */
+  public void requireOwner(String folder) {
+    Path path = path(folder);
+    try {
+      if (Files.exists(path)
+          && !Files.getAttribute(path, "unix:uid").equals((int) new UnixSystem().getUid())) {
+        String owner = Files.getOwner(path).getName();
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "\"%s\" belongs to %s, who could not read what this user writes: run the command with 'sudo -u %s'"
+                .formatted(root, owner, owner));
+      }
+    } catch (IOException e) {
+      throw failure("read", path, e);
     }
   }
 
@@ -190,7 +212,8 @@ public final class DirectoryStore implements ObjectStore {
           new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-              return path.equals(directory) || key(path).startsWith(prefix)
+              return path.equals(directory)
+                      || (key(path).startsWith(prefix) && !path.endsWith(LOST_AND_FOUND))
                   ? FileVisitResult.CONTINUE
                   : FileVisitResult.SKIP_SUBTREE;
             }
@@ -205,7 +228,7 @@ public final class DirectoryStore implements ObjectStore {
 
             @Override
             public FileVisitResult visitFileFailed(Path path, IOException e) throws IOException {
-              if (e instanceof NoSuchFileException) {
+              if (e instanceof NoSuchFileException || path.endsWith(LOST_AND_FOUND)) {
                 return FileVisitResult.CONTINUE;
               }
               throw e;

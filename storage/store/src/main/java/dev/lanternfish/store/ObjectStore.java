@@ -22,6 +22,11 @@ public interface ObjectStore extends AutoCloseable {
     return uri("").equals(location);
   }
 
+  /** Whether the other is this place, or lies within it. */
+  default boolean contains(ObjectStore other) {
+    return other.uri("").startsWith(uri(""));
+  }
+
   Optional<byte[]> get(String key);
 
   /** Repeats a read of an object that must exist, for as long as the store may wrongly deny it. */

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,12 +59,14 @@ public final class S3Store implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private final @Nullable URI endpoint;
   private volatile long believeUntilNanos = System.nanoTime();
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
     this.bucket = bucket;
     this.prefix = prefix;
+    this.endpoint = settings.endpoint();
     this.client = client(settings);
   }
 
@@ -108,6 +111,13 @@ public final class S3Store implements ObjectStore {
   @Override
   public String uri(String key) {
     return "s3://" + bucket + "/" + prefix + key;
+  }
+
+  @Override
+  public boolean contains(ObjectStore other) {
+    return other instanceof S3Store s3
+        && Objects.equals(endpoint, s3.endpoint)
+        && ObjectStore.super.contains(other);
   }
 
   @Override

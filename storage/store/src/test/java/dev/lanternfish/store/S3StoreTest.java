@@ -7,6 +7,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
@@ -119,5 +120,20 @@ class S3StoreTest extends ObjectStoreContract {
 
       assertThat(new Catalog(store).commit(_ -> Change.NONE.put("n", 1)).version()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void theSameNameAtAnotherEndpointIsAnotherPlace() {
+    try (ObjectStore one = unreached("s3://lake/prod", 1);
+        ObjectStore inside = unreached("s3://lake/prod/backup", 1);
+        ObjectStore elsewhere = unreached("s3://lake/prod", 2)) {
+      assertThat(one.contains(inside)).isTrue();
+      assertThat(one.contains(elsewhere)).isFalse();
+    }
+  }
+
+  private static ObjectStore unreached(String uri, int port) {
+    return ObjectStores.open(
+        uri, new S3Settings(URI.create("http://127.0.0.1:" + port), Minio.CREDENTIALS));
   }
 }

@@ -4,15 +4,19 @@ import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
@@ -26,9 +30,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -281,5 +290,250 @@ class BackupTest {
         .singleElement()
         .asString()
         .contains("no store");
+  }
+
+  @Test
+  void anotherStoreAtTheSamePathDoesNotReplaceTheBackup() throws IOException {
+    Backup.run(store, backup, LAYOUT);
+    destroyOriginal();
+    Catalogs.init(store);
+    // Its version is then higher than the backup's.
+    Warehouse stranger = new Warehouse(store);
+    IntStream.range(0, 10).forEach(n -> stranger.catalog.commit(_ -> Change.NONE.put("n", n)));
+
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT))
+        .hasMessageContaining("another store");
+    assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @Test
+  void aRestoredStoreCarriesOnOnlyTheBackupsThatAreNoNewerThanItsOwn() throws IOException {
+    Backup.run(store, at("weekly"), LAYOUT);
+    original.insert(List.of(row(4L)));
+    Backup.run(store, backup, LAYOUT);
+    destroyOriginal();
+    restore(at("weekly"), "original").insert(List.of(row(5L)));
+
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT))
+        .hasMessageContaining("older version");
+    Backup.run(store, at("weekly"), LAYOUT);
+
+    assertThat(restore(backup, "first").read()).contains(row(4L));
+    assertThat(restore(at("weekly"), "second").read()).contains(row(5L));
+  }
+
+  @Test
+  void aStoreThatWasPutBackToAnOlderCopyDoesNotReplaceTheBackup() throws IOException {
+    copy(store, at("old"));
+    original.insert(List.of(row(4L)));
+    Backup.run(store, backup, LAYOUT);
+    destroyOriginal();
+    copy(at("old"), store);
+
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT))
+        .hasMessageContaining("older version");
+  }
+
+  @Test
+  void aCopyThatWasDamagedInTheBackupIsMadeAgain() {
+    Backup.run(store, backup, LAYOUT);
+    List<ObjectStore.Listed> copies = new ArrayList<>(backup.list("tables/"));
+    copies.addAll(backup.list("answers/"));
+    for (ObjectStore.Listed file : copies) {
+      byte[] content = backup.get(file.key()).orElseThrow();
+      content[content.length / 2] ^= 1;
+      backup.put(file.key(), content);
+    }
+
+    assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isEqualTo(copies.size());
+    assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @Test
+  void whatAFailedRunCopiedInVainIsDeletedBeforeTheNextCopiesAnything() {
+    Backup.run(store, backup, LAYOUT);
+    List<ObjectStore.Listed> needed = backup.list("tables/");
+    original.insert(List.of(row(4L)));
+    store.put("answers/b", new byte[] {2});
+    beforeWrite =
+        key -> {
+          if (key.equals("answers/b")) {
+            throw StoreException.unclear("full", null);
+          }
+        };
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT)).hasMessage("full");
+    original.commit(transaction -> transaction.drop(T));
+
+    assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT)).hasMessage("full");
+
+    assertThat(backup.list("tables/")).isEqualTo(needed);
+    assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @Test
+  void aRunWhoseCopiesALaterOneDeletedDoesNotFinish() {
+    beforeWrite =
+        key -> {
+          if (key.startsWith("answers/")) {
+            original.commit(transaction -> transaction.truncate(T));
+            beforeWrite =
+                _ -> {
+                  throw StoreException.unclear("cut off", null);
+                };
+            assertThatThrownBy(() -> Backup.run(store, backup, LAYOUT)).hasMessage("cut off");
+          }
+        };
+
+    assertFails(
+        () -> Backup.run(store, backup, LAYOUT), SqlState.SERIALIZATION_FAILURE, "another backup");
+  }
+
+  @Test
+  void theInventoryDoesNotGrowWithTheVersionsThatJobsRead() {
+    original.catalog.commit(_ -> Change.NONE.put("views", "x".repeat(100_000)));
+    for (int job = 0; job < 5; job++) {
+      String name = "job" + job;
+      try (Transaction trial = original.tables.begin()) {
+        trial.table(T);
+        original.catalog.bookmark(original.catalog.snapshot().version());
+        original.catalog.commit(_ -> trial.pin(name));
+      }
+    }
+
+    Backup.run(store, backup, LAYOUT);
+
+    assertThat(backup.list("backup/")).allMatch(file -> file.size() < 200_000);
+    assertThat(restore(backup, "restored").read()).hasSize(3);
+  }
+
+  @Test
+  void aRestoreThatStallsAtAnyWriteLeavesTheStoreOfItsRepeatWhole() {
+    Backup.run(store, at("backup"), LAYOUT);
+    AtomicBoolean stalled = new AtomicBoolean(true);
+    for (int stallAt = 1; stalled.getAndSet(false); stallAt++) {
+      AtomicInteger writesLeft = new AtomicInteger(stallAt);
+      ObjectStore target =
+          new InMemoryStore() {
+            private void stall(String key) {
+              if (!key.startsWith(RacingCheck.FOLDER) && writesLeft.decrementAndGet() == 0) {
+                stalled.set(true);
+                Restore.run(at("backup"), this, LAYOUT, _ -> Change.NONE);
+                new Warehouse(this).insert(List.of(row(4L)));
+              }
+            }
+
+            @Override
+            public void put(String key, byte[] content) {
+              stall(key);
+              super.put(key, content);
+            }
+
+            @Override
+            public boolean putIfAbsent(String key, byte[] content) {
+              stall(key);
+              return super.putIfAbsent(key, content);
+            }
+          };
+
+      try {
+        Restore.run(at("backup"), target, LAYOUT, _ -> Change.NONE);
+      } catch (SqlException e) {
+        assertThat(e).hasMessageContaining("already a store");
+      }
+
+      assertThat(Verification.of(target, LAYOUT).problems()).isEmpty();
+      assertThat(new Warehouse(target).read()).hasSize(stalled.get() ? 4 : 3);
+    }
+  }
+
+  @Test
+  void aRestoreThatIsInterruptedAtAnyWriteOfTheCatalogCanBeRepeated() {
+    Backup.run(store, at("backup"), LAYOUT);
+    AtomicBoolean interrupted = new AtomicBoolean(true);
+    for (int failAt = 1; interrupted.getAndSet(false); failAt++) {
+      AtomicInteger writesLeft = new AtomicInteger(failAt);
+      ObjectStore target =
+          new InMemoryStore() {
+            @Override
+            public void put(String key, byte[] content) {
+              if (key.contains("catalog/") && writesLeft.decrementAndGet() == 0) {
+                throw StoreException.unclear("cut off", null);
+              }
+              super.put(key, content);
+            }
+          };
+      if (catchThrowable(() -> Restore.run(at("backup"), target, LAYOUT, _ -> Change.NONE))
+          != null) {
+        interrupted.set(true);
+        Restore.run(at("backup"), target, LAYOUT, _ -> Change.NONE);
+      }
+
+      assertThat(new Warehouse(target).read()).hasSize(3);
+      assertThat(target.list("restoring")).isEmpty();
+    }
+  }
+
+  @Test
+  void aStoreIsRestoredFromItsCopyOnAnotherKindOfStoreOrFromOneMadeInTwoPasses() {
+    copy(store, at("twice"));
+    original.insert(List.of(row(4L)));
+    copy(store, at("twice"));
+    ObjectStore uploaded = new InMemoryStore();
+    copy(store, uploaded);
+    ObjectStore bucket = new InMemoryStore();
+    Restore.run(store, bucket, LAYOUT, _ -> Change.NONE);
+    copy(bucket, at("downloaded"));
+
+    for (ObjectStore copy : List.of(at("twice"), uploaded, at("downloaded"))) {
+      assertThat(Verification.of(copy, LAYOUT).problems()).isEmpty();
+      assertThat(restore(copy, UUID.randomUUID().toString()).read()).hasSize(4);
+    }
+  }
+
+  @Test
+  void aHeadThatStopsTheNodesIsDamageInTheStoreItself() {
+    copy(store, at("old"));
+    original.insert(List.of(row(4L)));
+    copy(at("old"), store);
+
+    assertThat(Verification.of(store, LAYOUT).problems())
+        .singleElement()
+        .asString()
+        .contains("catalog/head");
+  }
+
+  @Test
+  void aStoreThatWasCaughtInACommitIsReadWithoutAWrite() {
+    ObjectStore.Cell before = store.cell("catalog/head").orElseThrow();
+    original.insert(List.of(row(4L)));
+    store.swap("catalog/head", store.cell("catalog/head").orElseThrow(), before.value());
+
+    assertThat(Verification.of(store, LAYOUT).problems()).isEmpty();
+    Backup.run(store, backup, LAYOUT);
+    assertThat(restore(store, "restored").read()).hasSize(4);
+
+    assertThat(store.cell("catalog/head")).hasValue(before);
+  }
+
+  @Test
+  void aHoleInALogOfFormat1IsNotTakenForItsEnd() {
+    for (int number : new int[] {1, 3}) {
+      at("old")
+          .put(
+              String.format(Locale.ROOT, "catalog/log/%020d.json", number),
+              "{\"format\":1,\"id\":\"%s\",\"writes\":[]}"
+                  .formatted(UUID.randomUUID())
+                  .getBytes(UTF_8));
+    }
+
+    assertFails(() -> Backup.run(at("old"), backup, LAYOUT), SqlState.UNDEFINED_FILE, "002.json");
+    assertFails(
+        () -> Restore.run(at("old"), at("new"), LAYOUT, _ -> Change.NONE),
+        SqlState.UNDEFINED_FILE,
+        "002.json");
+  }
+
+  private static void copy(ObjectStore from, ObjectStore to) {
+    from.list("").forEach(file -> to.put(file.key(), from.get(file.key()).orElseThrow()));
   }
 }

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of one process a node on this machine's loopback, described by the files in one
@@ -42,9 +43,23 @@ public final class LocalCluster {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration STOP_GRACE = Duration.ofSeconds(5);
 
-  /** The contents of cluster.json. */
-  private record Saved(int format, ClusterShape shape, String secret, String adminPassword) {
+  /**
+   * The contents of cluster.json.
+   *
+   * @param folder where it was written; earlier releases did not say
+   */
+  private record Saved(
+      int format,
+      ClusterShape shape,
+      String secret,
+      String adminPassword,
+      @Nullable String folder,
+      boolean firstStartFailed) {
     static final int FORMAT = 1;
+
+    Saved afterFailedFirstStart() {
+      return new Saved(format, shape, secret, adminPassword, folder, true);
+    }
   }
 
   private final Path dir;
@@ -81,10 +96,14 @@ public final class LocalCluster {
             dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lock.lock();
       Optional<Saved> before = read();
+      Optional<Saved> served = served();
+      if (served.isPresent()) {
+        requireOriginal(served.get());
+      }
       if (before.isPresent()) {
         checkChange(before.get().shape, shape);
       }
-      if (!wasServed()) {
+      if (served.isEmpty()) {
         initStore(shape.store());
       }
       Saved saved =
@@ -92,16 +111,16 @@ public final class LocalCluster {
               Saved.FORMAT,
               shape,
               before.map(Saved::secret).orElseGet(LocalCluster::randomSecret),
-              before.map(Saved::adminPassword).orElseGet(LocalCluster::randomSecret));
+              before.map(Saved::adminPassword).orElseGet(LocalCluster::randomSecret),
+              dir.toString(),
+              false);
       // Saved first, since a node that starts may already store the secret's proof and the
       // password.
       save(saved);
       try {
         startMissing(saved);
       } catch (IOException | RuntimeException e) {
-        if (before.isPresent() && wasServed()) {
-          save(before.get());
-        }
+        save(served.orElse(saved.afterFailedFirstStart()));
         throw e;
       }
       writeOwnerOnly(
@@ -211,9 +230,36 @@ public final class LocalCluster {
     }
   }
 
-  /** Whether it has come up at least once. */
-  public boolean wasServed() {
-    return Files.exists(dir.resolve("env"));
+  /** A copy of the folder names the original's store, and has the secret that opens it. */
+  private void requireOriginal(Saved saved) throws IOException {
+    Path store = Path.of(saved.shape.store().location());
+    Path home = saved.folder == null ? store.getParent() : Path.of(saved.folder);
+    if (home == null || (Files.exists(home) && Files.isSameFile(home, dir))) {
+      return;
+    }
+    boolean copied =
+        new LocalCluster(home)
+            .read()
+            .filter(there -> there.secret.equals(saved.secret))
+            .isPresent();
+    boolean movedWithStore =
+        saved.folder != null
+            && store.startsWith(home)
+            && Files.exists(dir.resolve(home.relativize(store)));
+    checkState(
+        !copied && !movedWithStore,
+        "%s is a copy of the cluster in %s, and names that one's store: make a store from the copy with 'lanternfish restore', and start it with a new --dir",
+        dir,
+        home);
+  }
+
+  /** False until it has been started, or if that failed. */
+  public boolean wasServed() throws IOException {
+    return served().isPresent();
+  }
+
+  private Optional<Saved> served() throws IOException {
+    return read().filter(saved -> !saved.firstStartFailed);
   }
 
   private void startMissing(Saved saved) throws IOException, InterruptedException {

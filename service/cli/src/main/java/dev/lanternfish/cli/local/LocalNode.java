@@ -86,6 +86,7 @@ public record LocalNode(Path clusterDir, ClusterShape shape, Role role, int inde
         Jvm.command(options, arguments)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+    process.command().addFirst("nohup");
     process.command().addAll(0, hosts.launcher(this));
     process.environment().putAll(environment);
     return process.start();

@@ -6,11 +6,8 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogLog.Checkpoint;
-import java.util.Collection;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** The catalog's part in backing up, restoring and verifying a store. */
@@ -25,31 +22,28 @@ public final class CatalogCopies {
     return Json.MAPPER.convertValue(json, Checkpoint.class).snapshot();
   }
 
-  public static boolean holdsCatalog(ObjectStore store) {
-    return store.cell(Head.KEY).isPresent();
+  public static byte[] seal(CatalogSnapshot snapshot) {
+    return Checkpoint.seal(snapshot);
   }
 
-  /**
-   * Makes a store with a new identity, whose log goes on from a version of another. Until the head
-   * is written, which comes last, no node opens it.
-   *
-   * @param first the first commit, given its version
-   */
-  public static void install(
-      ObjectStore store,
-      CatalogSnapshot snapshot,
-      Collection<CatalogSnapshot> bookmarks,
-      LongFunction<Change> first) {
-    CatalogLog log = new CatalogLog(store);
-    Change identity = new StoreIdentity(UUID.randomUUID(), store.uri("")).put();
-    bookmarks.forEach(bookmark -> log.bookmark(bookmark.with(identity)));
-    CatalogSnapshot base = snapshot.next(identity, UUID.randomUUID());
-    Entry entry = Entry.of(base, first.apply(base.version() + 1));
-    store.put(CatalogLog.entryKey(1), CatalogLog.BLANK);
-    store.put(CatalogLog.entryKey(base.version() + 1), Sealed.write(entry));
-    log.checkpoint(base);
-    log.checkpoint(entry.applyTo(base));
-    Head.create(store, base.version() + 1, base.version());
+  public static CatalogSnapshot unseal(byte[] file, String uri) {
+    return Sealed.read(file, Checkpoint.class, uri).snapshot();
+  }
+
+  /** Opens the catalog of a store or of a copy, for reading. It writes nothing there. */
+  public static Catalog read(ObjectStore store, Migration migration) {
+    Catalog catalog = new Catalog(new CopyView(store), Sleeper.SYSTEM, migration);
+    if (StoreIdentity.of(catalog.snapshot()).isEmpty()) {
+      Catalogs.requireNoHole(catalog, store);
+    }
+    return catalog;
+  }
+
+  /** Nodes, unlike the tools, read the head only in their own store's form. */
+  public static void verifyHead(ObjectStore store, CatalogSnapshot catalog) {
+    if (StoreIdentity.of(catalog).filter(identity -> store.isAt(identity.location())).isPresent()) {
+      Head.read(store);
+    }
   }
 
   /** Reads every entry and checkpoint that is kept, and reports each that cannot be read. */
@@ -67,7 +61,7 @@ public final class CatalogCopies {
     check.accept(
         () -> {
           long listed = log.lastListed();
-          Optional<Head> head = Head.read(store);
+          Optional<Head> head = Head.read(new CopyView(store));
           long last = Math.max(listed, head.map(Head::version).orElse(listed));
           LongStream.rangeClosed(head.map(Head::floor).orElse(0L) + 1, last)
               .forEach(number -> check.accept(() -> log.require(number)));

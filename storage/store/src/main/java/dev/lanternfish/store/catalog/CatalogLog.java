@@ -40,6 +40,10 @@ final class CatalogLog {
       return new Checkpoint(snapshot.version(), snapshot.lastEntry(), snapshot.entries());
     }
 
+    static byte[] seal(CatalogSnapshot snapshot) {
+      return Sealed.write(of(snapshot));
+    }
+
     CatalogSnapshot snapshot() {
       return new CatalogSnapshot(version, lastEntry, entries);
     }
@@ -53,6 +57,14 @@ final class CatalogLog {
 
   static String entryKey(long number) {
     return key(ENTRIES, number);
+  }
+
+  static String checkpointKey(long version) {
+    return key(CHECKPOINTS, version);
+  }
+
+  static String bookmarkKey(long version) {
+    return key(BOOKMARKS, version);
   }
 
   Optional<Entry> read(long number) {
@@ -194,7 +206,7 @@ final class CatalogLog {
   }
 
   private void write(String folder, CatalogSnapshot snapshot) {
-    store.put(key(folder, snapshot.version()), Sealed.write(Checkpoint.of(snapshot)));
+    store.put(key(folder, snapshot.version()), Checkpoint.seal(snapshot));
   }
 
   private List<Long> numbers(String folder) {

@@ -50,12 +50,8 @@ public final class Catalogs {
     Catalog catalog = openExisting(store, migration);
     RacingCheck.verify(store);
     if (StoreIdentity.of(catalog.cached()).isEmpty()) {
-      // Format 1 has no head, so only a listing shows a hole in its log.
-      long last = new CatalogLog(store).lastListed();
-      long reached = catalog.snapshot().version();
-      if (reached < last) {
-        throw new CatalogLog(store).missing(reached + 1);
-      }
+      requireNoHole(catalog, store);
+
       Change identity = newIdentity(store).put();
       catalog.commit(
           old ->
@@ -65,6 +61,27 @@ public final class Catalogs {
       LOG.info("Upgraded the store from format 1");
     }
     return requireInPlace(catalog, store);
+  }
+
+  /** Format 1 has no head, so only a listing shows a hole in its log. */
+  static void requireNoHole(Catalog catalog, ObjectStore store) {
+    CatalogLog log = new CatalogLog(store);
+    long last = log.lastListed();
+    long reached = catalog.snapshot().version();
+    if (reached < last) {
+      throw log.missing(reached + 1);
+    }
+  }
+
+  /** For a tool, which must not upgrade a store under a cluster of older nodes. */
+  public static Catalog openUpgraded(ObjectStore store, Migration migration) {
+    Catalog catalog = openExisting(store, migration);
+    if (StoreIdentity.of(catalog.cached()).isEmpty()) {
+      throw refusal(
+          "the store at \"%s\" has format 1: upgrade it first, by starting a coordinator of this release",
+          store.uri(""));
+    }
+    return catalog;
   }
 
   /** For a worker, which waits for the upgrade so that it cannot stop a cluster of older nodes. */

@@ -22,7 +22,9 @@ record Head(long version, long floor, Cell cell) {
   private static final Pattern FORM = Pattern.compile("(\\d{1,18})-(\\d{1,18})-\\w+");
 
   static Optional<Head> read(ObjectStore store) {
-    return store.cell(KEY).map(cell -> parse(cell, store.uri(KEY)));
+    return store
+        .cell(KEY)
+        .map(cell -> parse(cell).orElseThrow(() -> StoreException.damaged(store.uri(KEY), null)));
   }
 
   /** False if there is a head. */
@@ -35,15 +37,16 @@ record Head(long version, long floor, Cell cell) {
     return store.swap(KEY, cell, format(Math.max(version, newVersion), Math.max(floor, newFloor)));
   }
 
-  private static Head parse(Cell cell, String uri) {
+  /** Empty if the cell is damaged. */
+  static Optional<Head> parse(Cell cell) {
     Matcher parts = FORM.matcher(cell.value());
     if (parts.matches()) {
       Head head = new Head(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), cell);
       if (format(head.version, head.floor).equals(cell.value())) {
-        return head;
+        return Optional.of(head);
       }
     }
-    throw StoreException.damaged(uri, null);
+    return Optional.empty();
   }
 
   private static String format(long version, long floor) {

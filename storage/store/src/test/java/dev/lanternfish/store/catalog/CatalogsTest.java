@@ -105,4 +105,11 @@ class CatalogsTest {
 
     assertThat(catalog.snapshot().get("n", String.class).orElseThrow()).hasSize(20_000_001);
   }
+
+  @Test
+  void theRootOfANewFileSystemIsAnEmptyPlace() {
+    at("disk").put("lost+found/#12", new byte[1]);
+
+    assertThat(Catalogs.init(at("disk"))).isTrue();
+  }
 }

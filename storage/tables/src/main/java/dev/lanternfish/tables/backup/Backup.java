@@ -1,20 +1,30 @@
 package dev.lanternfish.tables.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogCopies;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.StoreIdentity;
+import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -32,6 +42,7 @@ public final class Backup {
   private final Source source;
   private final ObjectStore target;
   private final Map<String, Inventory.File> previous = new HashMap<>();
+  private final Set<String> previousVersions = new HashSet<>();
   private final Map<String, Long> present = new HashMap<>();
   private final Map<String, Inventory.File> held = new TreeMap<>();
   private final Queue<Inventory.File> copied = new ConcurrentLinkedQueue<>();
@@ -50,14 +61,26 @@ public final class Backup {
   }
 
   private Outcome run(Instant taken, List<String> folders) {
-    Optional<Inventory> last = Inventory.newest(target);
-    last.ifPresent(inventory -> inventory.files().forEach(file -> previous.put(file.key(), file)));
+    long number = Inventory.lastNumber(target) + 1;
+    Inventory.newest(target).ifPresent(this::carryOn);
     List<String> ours =
-        Stream.concat(Stream.of(FileNames.ROOT, Inventory.FOLDER), folders.stream()).toList();
+        Stream.concat(
+                Stream.of(FileNames.ROOT, Inventory.FOLDER, Inventory.VERSIONS), folders.stream())
+            .toList();
+    ours.forEach(folder -> target.discardUploads(folder, _ -> true));
     ours.forEach(
         folder -> target.list(folder).forEach(file -> present.put(file.key(), file.size())));
+    List<Source.File> tableFiles = source.tableFiles(Source::fail);
+    if (makeRoom(number, Iterables.concat(tableFiles, source.otherFiles()))) {
+      number++;
+    }
 
-    addAll(source.tableFiles(Source::fail));
+    source.forEachPinned(
+        version ->
+            target.put(
+                Inventory.versionKey(source.catalog(), version.version()),
+                CatalogCopies.seal(version)));
+    addAll(tableFiles);
     // A file that is merged away, before it is read or while it is listed, has a successor.
     addAll(source.otherFiles());
     for (int listing = 1; !addAll(source.otherFiles()); listing++) {
@@ -68,16 +91,73 @@ public final class Backup {
       }
     }
 
-    publish(
-        new Inventory(
-            last.map(Inventory::number).orElse(0L) + 1,
-            taken,
-            CatalogCopies.toJson(source.catalog()),
-            source.pinned().stream().map(CatalogCopies::toJson).toList(),
-            List.copyOf(held.values())));
-    present.keySet().stream().filter(key -> !held.containsKey(key)).forEach(target::delete);
-    ours.forEach(folder -> target.discardUploads(folder, _ -> true));
+    JsonNode catalog = CatalogCopies.toJson(source.catalog());
+    take(
+        number,
+        Sealed.write(new Inventory(number, taken, catalog, List.of(), List.copyOf(held.values()))));
+    delete(
+        Sets.difference(
+            present.keySet(), Sets.union(held.keySet(), versionKeys(source.catalog()))));
     return new Outcome(source.catalog().version(), Totals.of(held.values()), Totals.of(copied));
+  }
+
+  /** Refuses to replace a backup that has commits which the source lacks. */
+  private void carryOn(Inventory last) {
+    CatalogSnapshot catalog = CatalogCopies.fromJson(last.catalog());
+    long shared =
+        StoreIdentity.lastShared(source.catalog(), catalog)
+            .orElseThrow(() -> refusal("another store that had this name"));
+    if (shared < catalog.version()) {
+      throw refusal(
+          "version "
+              + catalog.version()
+              + ", and the store comes from the older version "
+              + shared);
+    }
+    last.files().forEach(file -> previous.put(file.key(), file));
+    previousVersions.addAll(versionKeys(catalog));
+  }
+
+  private SqlException refusal(String what) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "\"%s\" holds a backup of %s: restore it, or choose an empty place"
+            .formatted(target.uri(""), what));
+  }
+
+  private static Set<String> versionKeys(CatalogSnapshot catalog) {
+    return Retention.pins(catalog).stream()
+        .map(pin -> Inventory.versionKey(catalog, pin.version()))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Deletes what failed runs copied in vain, which may be what filled the disk. If there is any, it
+   * first takes this number with an empty file, so that no run that still counts on those copies
+   * can finish, and returns true.
+   */
+  private boolean makeRoom(long number, Iterable<Source.File> wanted) {
+    Set<String> spare = new HashSet<>(present.keySet());
+    spare.removeAll(Sets.union(previous.keySet(), previousVersions));
+    spare.removeIf(key -> key.startsWith(Inventory.FOLDER));
+    wanted.forEach(file -> spare.remove(file.key()));
+    if (spare.isEmpty()) {
+      return false;
+    }
+    take(number, new byte[0]);
+    present.put(Inventory.key(number), 0L);
+    delete(spare);
+    present.keySet().removeAll(spare);
+    return true;
+  }
+
+  private void delete(Set<String> keys) {
+    Parallel.map(
+        keys,
+        key -> {
+          target.delete(key);
+          return key;
+        });
   }
 
   /** False if some file had been replaced. */
@@ -90,17 +170,18 @@ public final class Backup {
   }
 
   private Optional<Inventory.File> add(Source.File file) {
-    if (present.getOrDefault(file.key(), -1L) == file.size()) {
-      Inventory.File known = previous.get(file.key());
-      if (known != null && known.modified().equals(file.modified())) {
-        return Optional.of(known);
-      }
-      if (known == null && file.key().startsWith(FileNames.ROOT)) {
-        return Optional.of(leftByAnInterruptedRun(file));
-      }
-    }
     try {
-      Inventory.File copy = source.copy(file, target);
+      if (present.getOrDefault(file.key(), -1L) == file.size()) {
+        Inventory.File known = previous.get(file.key());
+        Inventory.File wanted =
+            known != null && known.size() == file.size() && known.modified().equals(file.modified())
+                ? known
+                : source.read(file, _ -> {});
+        if (hasSoundCopy(wanted)) {
+          return Optional.of(wanted);
+        }
+      }
+      Inventory.File copy = source.copy(file, target, () -> {});
       copied.add(copy);
       return Optional.of(copy);
     } catch (SqlException e) {
@@ -111,21 +192,27 @@ public final class Backup {
     }
   }
 
-  private Inventory.File leftByAnInterruptedRun(Source.File file) {
+  private boolean hasSoundCopy(Inventory.File file) {
     CRC32C crc = new CRC32C();
-    Source.readAsItIs(target, file.key(), file.size(), crc::update);
-    return new Inventory.File(file.key(), file.size(), file.modified(), (int) crc.getValue());
+    try {
+      Source.readAsItIs(target, file.key(), file.size(), crc::update);
+    } catch (StoreException e) {
+      if (e.isUnclear()) {
+        throw e;
+      }
+      return false;
+    }
+    return (int) crc.getValue() == file.crc32c();
   }
 
-  private void publish(Inventory inventory) {
-    byte[] content = Sealed.write(inventory);
-    String key = inventory.key();
+  private void take(long number, byte[] content) {
+    String key = Inventory.key(number);
     target.putIfAbsent(key, content);
-    if (!target.list(Inventory.FOLDER).getLast().key().equals(key)
+    if (Inventory.lastNumber(target) != number
         || !Arrays.equals(content, target.require(key, () -> target.get(key)))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "another backup to \"" + target.uri("") + "\" finished first");
+          "another backup to \"" + target.uri("") + "\" overtook this one");
     }
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 /** Marks a place that was empty as the target of one source, so that a copy can be run again. */
 record Claim(String source) {
   static void make(String key, ObjectStore source, ObjectStore target) {
-    if (target.uri("").startsWith(source.uri(""))) {
+    if (source.contains(target)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "\"%s\" must be outside \"%s\"".formatted(target.uri(""), source.uri("")));

@@ -1,12 +1,10 @@
 package dev.lanternfish.tables.backup;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
-import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Installation;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -39,11 +37,8 @@ public final class Restore {
   public static Totals run(
       ObjectStore from, ObjectStore store, Layout layout, Function<CatalogSnapshot, Change> pause) {
     Source source = new Source(from, layout, Source::fail);
-    if (CatalogCopies.holdsCatalog(store)) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "there is already a store at \"" + store.uri("") + "\": choose an empty place");
-    }
+    Installation.requireNoStore(store);
+
     Claim.make(CLAIM, from, store);
     RacingCheck.verify(store);
 
@@ -54,7 +49,9 @@ public final class Restore {
     List<Source.File> files =
         Stream.concat(isData.getOrDefault(true, List.of()).stream(), source.otherFiles().stream())
             .toList();
-    Totals copied = Totals.of(Parallel.map(files, file -> source.copy(file, store)));
+    // A repeat of this run may have finished, and its cluster erased a file since.
+    Runnable stillEmpty = () -> Installation.requireNoStore(store);
+    Totals copied = Totals.of(Parallel.map(files, file -> source.copy(file, store, stillEmpty)));
 
     CatalogSnapshot catalog = source.catalog();
     Locations copies = Locations.within(store, FileNames::key);
@@ -68,11 +65,11 @@ public final class Restore {
                 source.tables(), old -> Map.entry(old, editor.relocate(source.table(old), store)))
             .stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    CatalogCopies.install(
-        store,
-        relocated(catalog, moved).with(pause.apply(catalog)),
-        source.pinned().stream().map(version -> relocated(version, moved)).toList(),
-        first -> Retention.startAt(catalog, first));
+    Installation installation =
+        new Installation(store, relocated(catalog, moved).with(pause.apply(catalog)));
+    source.forEachPinned(version -> installation.bookmark(relocated(version, moved)));
+    installation.finish(first -> Retention.startAt(catalog, first));
+
     store.delete(CLAIM);
     return copied;
   }

@@ -10,7 +10,6 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogCopies;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.store.catalog.Sleeper;
 import dev.lanternfish.store.catalog.StoreIdentity;
 import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.TableEntry;
@@ -23,13 +22,14 @@ import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -51,7 +51,9 @@ final class Source {
   private final ObjectStore store;
   private final Layout layout;
   private final CatalogSnapshot catalog;
-  private final Map<Long, CatalogSnapshot> pinned = new TreeMap<>();
+  private final LongFunction<CatalogSnapshot> versions;
+  private final List<String> tables;
+
   private final Optional<Map<String, Inventory.File>> inventory;
   private final MetadataFiles metadata;
   private final ParquetFiles parquet;
@@ -70,22 +72,29 @@ final class Source {
                 found.files().stream().collect(Collectors.toMap(Inventory.File::key, identity())));
     if (backup.isPresent()) {
       catalog = CatalogCopies.fromJson(backup.get().catalog());
-      backup.get().pinned().stream()
-          .map(CatalogCopies::fromJson)
-          .forEach(version -> pinned.put(version.version(), version));
-      return;
+      versions = version -> backup.get().pinnedVersion(store, catalog(), version);
+    } else {
+      Catalog log = CatalogCopies.read(store, layout.upgrade());
+      CatalogSnapshot newest = log.cached();
+      if (newest.version() == CatalogSnapshot.ABSENT) {
+        throw new SqlException(
+            SqlState.UNDEFINED_FILE,
+            "there is no store, and no finished backup, at \"" + store.uri("") + "\"");
+      }
+      catalog = StoreIdentity.of(newest).isPresent() ? newest : log.snapshotAt(newest.version());
+      versions = log::snapshotAt;
     }
-    Catalog log = new Catalog(store, Sleeper.SYSTEM, layout.upgrade());
-    CatalogSnapshot newest = log.snapshot();
-    if (newest.version() == CatalogSnapshot.ABSENT) {
-      throw new SqlException(
-          SqlState.UNDEFINED_FILE,
-          "there is no store, and no finished backup, at \"" + store.uri("") + "\"");
-    }
-    catalog = StoreIdentity.of(newest).isPresent() ? newest : log.snapshotAt(newest.version());
+    Set<String> held = new LinkedHashSet<>();
+    TableEntry.all(catalog).forEach(table -> held.add(table.metadataLocation()));
     for (Retention.Pin pin : Retention.pins(catalog)) {
-      attempt(() -> pinned.computeIfAbsent(pin.version(), log::snapshotAt), problems);
+      attempt(
+          () ->
+              TableEntry.all(versions.apply(pin.version())).stream()
+                  .filter(pin::holds)
+                  .forEach(table -> held.add(table.metadataLocation())),
+          problems);
     }
+    tables = List.copyOf(held);
   }
 
   static void fail(SqlException problem) {
@@ -108,23 +117,17 @@ final class Source {
     return catalog;
   }
 
-  List<CatalogSnapshot> pinned() {
-    return List.copyOf(pinned.values());
+  /** Reads the earlier versions that jobs read, one at a time, since each is a whole catalog. */
+  void forEachPinned(Consumer<CatalogSnapshot> action) {
+    Retention.pins(catalog).stream()
+        .mapToLong(Retention.Pin::version)
+        .distinct()
+        .forEach(version -> action.accept(versions.apply(version)));
   }
 
   /** The metadata files of the tables, and of the versions of them that jobs read. */
   List<String> tables() {
-    Stream<TableEntry> held =
-        Retention.pins(catalog).stream()
-            .flatMap(
-                pin ->
-                    Stream.ofNullable(pinned.get(pin.version()))
-                        .flatMap(version -> TableEntry.all(version).stream())
-                        .filter(pin::holds));
-    return Stream.concat(TableEntry.all(catalog).stream(), held)
-        .map(TableEntry::metadataLocation)
-        .distinct()
-        .toList();
+    return tables;
   }
 
   TableFiles table(String metadataLocation) {
@@ -216,9 +219,10 @@ final class Source {
   }
 
   /** Copies a file under the same key. A damaged one is not finished. */
-  Inventory.File copy(File file, ObjectStore target) {
+  Inventory.File copy(File file, ObjectStore target, Runnable beforeFinish) {
     try (ObjectStore.Upload upload = target.create(file.key())) {
       Inventory.File copied = read(file, bytes -> upload.write(bytes, 0, bytes.length));
+      beforeFinish.run();
       upload.finish();
       return copied;
     }

@@ -2,12 +2,15 @@ package dev.lanternfish.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.cli.Main;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
+import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.core.Json;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,8 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -113,14 +118,68 @@ class ClusterCommandTest {
     assertThat(scratch.dir()).isEmptyDirectory();
   }
 
+  @Test
+  void aCopyOfTheFolderDoesNotStartOnTheOriginalsStore(@TempDir Path copy) throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    assertThat(cluster("up", "--workers=1", port)).isZero();
+    assertThat(cluster("down")).isZero();
+    FileUtils.copyDirectory(scratch.dir().toFile(), copy.toFile());
+
+    try {
+      assertThat(clusterIn(copy, "up")).isOne();
+      assertThat(printed.toString()).contains("is a copy of", "lanternfish restore");
+
+      // Earlier releases did not record the folder.
+      File saved = copy.resolve("cluster.json").toFile();
+      Json.MAPPER.writeValue(
+          saved,
+          ((ObjectNode) Json.MAPPER.readTree(saved))
+              .retain("format", "shape", "secret", "adminPassword"));
+      assertThat(clusterIn(copy, "up")).isOne();
+      assertThat(printed.toString()).contains("is a copy of");
+    } finally {
+      new LocalCluster(copy).kill();
+    }
+  }
+
+  @Test
+  void theStoreIsRememberedWithoutTheEnvFile() throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    Path store = scratch.dir().resolve("elsewhere");
+    assertThat(cluster("up", "--workers=1", port, "--store=" + store)).isZero();
+    assertThat(cluster("down")).isZero();
+    Files.delete(scratch.dir().resolve("env"));
+
+    assertThat(cluster("up", "--workers=1", port)).isZero();
+
+    assertThat(scratch.cluster().shape().orElseThrow().store().location())
+        .isEqualTo(store.toString());
+    assertThat(scratch.dir().resolve("store")).doesNotExist();
+  }
+
+  @Test
+  void theNodesOutliveAHangup() throws Exception {
+    LocalCluster nodes = scratch.start(1, 1);
+
+    for (LocalNode node : nodes.nodes()) {
+      // The kernel drops a signal that is ignored, so nothing needs to be waited for.
+      assertThat(Files.readAllLines(Path.of("/proc/" + node.status().pid() + "/status")))
+          .anyMatch(line -> line.matches("SigIgn:.*[13579bdf]"));
+    }
+  }
+
   private int cluster(String... arguments) {
+    return clusterIn(scratch.dir(), arguments);
+  }
+
+  private int clusterIn(Path dir, String... arguments) {
     printed.getBuffer().setLength(0);
     PrintWriter out = new PrintWriter(printed, true);
     return Main.commandLine(new Main())
         .setOut(out)
         .setErr(out)
         .execute(
-            Stream.of(List.of("cluster"), List.of(arguments), List.of("--dir=" + scratch.dir()))
+            Stream.of(List.of("cluster"), List.of(arguments), List.of("--dir=" + dir))
                 .flatMap(List::stream)
                 .toArray(String[]::new));
   }
