@@ -183,4 +183,29 @@ class S3FaultsTest {
     assertThat(issued).hasValue(2);
     assertThat(requests.getLast().getRequestHeaders().getFirst("Authorization")).contains("key2/");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEmptyReplyDoesNotProveThatAnUploadWasCompleted(boolean landed) {
+    remembersWriter = landed;
+    replies.add(new Reply(200, "<Result><UploadId>u</UploadId></Result>"));
+    try (ObjectStore.Upload upload = store.create("key")) {
+      upload.write(new byte[6 << 20], 0, 6 << 20);
+
+      if (landed) {
+        upload.finish();
+      } else {
+        assertThatThrownBy(upload::finish).matches(failure -> ((StoreException) failure).isUnclear());
+      }
+    }
+  }
+
+  @Test
+  void aConditionalPutThatOverlappedAnotherIsSentAgain() {
+    Reply overlap = error(409, "ConditionalRequestConflict");
+    replies.addAll(List.of(overlap, OK, overlap, error(412, "PreconditionFailed")));
+
+    assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+    assertThat(store.swap("key", new ObjectStore.Cell("old", "tag "), "new")).isFalse();
+  }
 }
