@@ -1,5 +1,7 @@
 package dev.lanternfish.net;
 
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -201,7 +203,9 @@ public final class RpcServer implements Rpc, AutoCloseable {
             .connect(address);
     connecting.addListener(
         result -> {
-          if (!result.isSuccess()) {
+          if (result.cause() instanceof ConnectException refusal && !(refusal instanceof ConnectTimeoutException)) {
+            connection.fail(PeerLostException.ended(connection.peer(), Transport.reason(refusal)));
+          } else if (!result.isSuccess()) {
             connection.lose(Transport.reason(result.cause()));
           }
         });

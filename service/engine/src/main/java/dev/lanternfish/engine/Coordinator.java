@@ -137,6 +137,7 @@ public final class Coordinator implements Backend, AutoCloseable {
    */
   public void start(String administratorPassword) {
     Bootstrap.ensure(services.catalog(), administratorPassword);
+    services.tables().renewPin();
     tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
     tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
@@ -203,6 +204,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     try {
       services.usage().save();
       services.audit().flush();
+      services.tables().removePin();
     } catch (SqlException e) {
       LOG.warn("The last seconds of usage and records were not saved: {}", e.getMessage());
     }

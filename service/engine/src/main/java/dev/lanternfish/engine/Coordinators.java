@@ -72,9 +72,14 @@ public final class Coordinators {
     rpc.handleBlocking(method, (_, request) -> handler.apply(request));
   }
 
+  /** Completes with the answer, or with the reason why there is none. */
+  public <Q, R> CompletableFuture<R> call(Peer peer, Method<Q, R> method, Q request) {
+    return rpc.call(peer, method, request);
+  }
+
   /** Completes with the answer, or with nothing if there is none in time. */
   public <Q, R> CompletableFuture<Optional<R>> ask(Peer peer, Method<Q, R> method, Q request) {
-    return rpc.call(peer, method, request)
+    return call(peer, method, request)
         .thenApply(Optional::ofNullable)
         .exceptionally(
             failure -> {

@@ -1,5 +1,10 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.Tables;
+import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.plan.ScanSource;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,9 +47,16 @@ class AuditLogTest {
         .with(Field.AT, Instant.parse("2027-06-01T12:00:00Z").minus(Duration.ofDays(days)));
   }
 
+  private Optional<ScanSource.Table> read(AuditLog audit) {
+    try (var storage = new Storage(store, S3Settings.NONE);
+        var reader = new Work(new Tables(storage, new Catalog(store)).begin(), storage)) {
+      return audit.read(reader);
+    }
+  }
+
   private List<Long> rowsInEachFile(AuditLog audit) {
     try (var storage = new Storage(store, S3Settings.NONE)) {
-      return audit.read().stream()
+      return read(audit).stream()
           .flatMap(table -> storage.splits(new Scan(table, List.of(0), null)).stream())
           .map(Split::rows)
           .toList();
@@ -68,7 +80,7 @@ class AuditLogTest {
 
       node.run("ALTER SYSTEM SET audit_retention = 0");
       audit.maintain(Instant.now());
-      assertThat(audit.read()).isEmpty();
+      assertThat(read(audit)).isEmpty();
     }
   }
 }

@@ -52,6 +52,7 @@ public final class S3Store implements ObjectStore {
 
   private static final int ATTEMPTS = 6;
   private static final int CONNECTIONS = 128;
+  private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int INSUFFICIENT_STORAGE = 507;
@@ -90,10 +91,16 @@ public final class S3Store implements ObjectStore {
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(ATTEMPTS)
                                 .circuitBreakerEnabled(false)
+.retryOnException(S3Store::isOverlap)
                                 .build()));
     URI endpoint = settings.endpoint();
     return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))
         .build();
+  }
+
+  /** Amazon's answer to a conditional PUT while another for the same key is undecided. */
+  private static boolean isOverlap(Throwable failure) {
+    return failure instanceof S3Exception reply && reply.statusCode() == CONFLICT;
   }
 
   static Apache5HttpClient.Builder http() {

@@ -70,6 +70,7 @@ final class S3Upload extends ObjectStore.Upload {
       return;
     }
     sendPart();
+    StoreException failure;
     try {
       request(
           () ->
@@ -80,11 +81,16 @@ final class S3Upload extends ObjectStore.Upload {
                           .key(key)
                           .uploadId(uploadId)
                           .multipartUpload(upload -> upload.parts(parts))));
+      failure =
+          StoreException.unclear(
+              "could not write \"" + uri() + "\": S3 did not complete the upload", null);
     } catch (StoreException e) {
-      // If the reply was lost, the request that was sent again found the upload gone.
-      if (!isInPlace()) {
-        throw e;
-      }
+      failure = e;
+    }
+    // Neither reply is proof. S3 can fail after it has sent 200, and a request that is sent again
+    // finds a completed upload gone.
+    if (!isInPlace()) {
+      throw failure;
     }
     uploadId = null;
   }
@@ -146,6 +152,10 @@ final class S3Upload extends ObjectStore.Upload {
   }
 
   private <T> T request(Supplier<T> request) {
-    return S3Store.request("write", "s3://" + bucket + "/" + key, request);
+    return S3Store.request("write", uri(), request);
+  }
+
+  private String uri() {
+    return "s3://" + bucket + "/" + key;
   }
 }

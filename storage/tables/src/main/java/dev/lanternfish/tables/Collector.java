@@ -67,6 +67,7 @@ final class Collector {
         .filter(old -> old.until() > Retention.horizon(newest, old.value().folder()))
         .forEach(old -> keep(old.value()));
     Retention.pins(newest).forEach(this::keep);
+    Retention.held(newest).forEach(version -> keep(version.table()));
 
     String mark = FileNames.storeMark(newest);
     Set<String> adopted =
@@ -98,8 +99,9 @@ final class Collector {
     store.discardUploads(FileNames.ROOT, garbage);
     catalog.deleteBookmarks(
         version -> version < Retention.horizon(newest) && !pinned.contains(version));
-    // One horizon behind, which another coordinator's sweep may still be reading from.
-    catalog.pruneBefore(formerHorizon);
+    // One horizon behind, which another coordinator's sweep may still be reading from. The
+    // horizon's own entry says how far back the past can be read.
+    catalog.pruneBefore(Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1)));
     Metrics.counter("lanternfish.collected.files").increment(keys.size());
     return keys.size();
   }

@@ -1,5 +1,10 @@
 package dev.lanternfish.tables;
 
+import com.google.common.collect.Maps;
+import java.util.function.UnaryOperator;
+import java.time.Instant;
+import java.util.List;
+import static java.util.Objects.requireNonNullElse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -22,7 +27,7 @@ public final class Retention {
 
   static final String JOB_PINS = "pin/job/";
 
-  /** The oldest version in use on each coordinator. These lapse unless they are renewed. */
+  /** The oldest version that each coordinator may be reading. These lapse unless they are renewed. */
   static final String NODE_PINS = "pin/node/";
 
   private static final String HORIZON = "collection/horizon";
@@ -30,12 +35,30 @@ public final class Retention {
 
   /**
    * @param folders those of the tables that the job uses; null if that is not known
+   * @param others the versions of tables that it reads besides those in its snapshot
    */
-  public record Pin(long version, @Nullable Set<String> folders) {
+  public record Pin(long version, @Nullable Set<String> folders, List<Held> others) {
+    /** Format 2 began without {@code others}. */
+    public Pin {
+      others = requireNonNullElse(others, List.of());
+    }
+
+    public Pin(long version, @Nullable Set<String> folders) {
+      this(version, folders, List.of());
+    }
+
     public boolean holds(TableEntry table) {
       return folders == null || folders.contains(table.folder());
     }
   }
+
+  /**
+   * A version of a table that is read apart from a snapshot.
+   *
+   * @param catalogVersion one that has it
+   * @param asOf the time by which it was found, if it was
+   */
+  public record Held(TableEntry table, long catalogVersion, @Nullable Instant asOf) {}
 
   /** One table's horizon, which is short of the one asked for while a transaction is older. */
   private record Vacuum(long wanted, long reached) {}
@@ -52,6 +75,45 @@ public final class Retention {
 
   public static Collection<Pin> pins(CatalogSnapshot catalog) {
     return catalog.list(JOB_PINS, Pin.class).values();
+  }
+
+  /** The versions of tables that jobs read besides those in their snapshots. */
+  public static List<Held> held(CatalogSnapshot catalog) {
+    return pins(catalog).stream().flatMap(pin -> pin.others().stream()).toList();
+  }
+
+  /** Whether a job keeps a version of a table that may have been replaced by a catalog version. */
+  static boolean isHeldByJob(CatalogSnapshot catalog, TableEntry table, long version) {
+    long unchangedSince =
+        TableEntry.find(catalog, table.name())
+            .filter(now -> now.folder().equals(table.folder()))
+            .map(_ -> catalog.version(TableEntry.key(table.name())))
+            .orElse(version);
+    long bound = Math.min(version, unchangedSince);
+    return pins(catalog).stream().anyMatch(pin -> pin.holds(table) && pin.version() < bound)
+        || held(catalog).stream()
+            .anyMatch(old -> old.table().folder().equals(table.folder()) && old.catalogVersion() < bound);
+  }
+
+  /** For a restored store, in which each table's version has another metadata file. */
+  public static Change relocate(CatalogSnapshot catalog, UnaryOperator<TableEntry> moved) {
+    Change change = Change.NONE;
+    for (Map.Entry<String, Pin> named : catalog.list(JOB_PINS, Pin.class).entrySet()) {
+      Pin pin = named.getValue();
+      List<Held> others =
+          pin.others().stream()
+              .map(old -> new Held(moved.apply(old.table()), old.catalogVersion(), old.asOf()))
+              .toList();
+      change = change.put(JOB_PINS + named.getKey(), new Pin(pin.version(), pin.folders(), others));
+    }
+    return change;
+  }
+
+  /** The coordinators' pins that were renewed after a version, by holder. */
+  static Map<String, Long> nodePins(CatalogSnapshot catalog, long renewedAfter) {
+    return Maps.filterKeys(
+        catalog.list(NODE_PINS, Long.class),
+        holder -> catalog.version(NODE_PINS + holder) > renewedAfter);
   }
 
   static boolean isPinned(CatalogSnapshot catalog, long version) {

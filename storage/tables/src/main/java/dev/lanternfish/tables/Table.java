@@ -45,6 +45,10 @@ public final class Table {
     return entry.name();
   }
 
+  TableEntry entry() {
+    return entry;
+  }
+
   /** Stays the same through renames. */
   public String id() {
     return metadata.uuid();

@@ -30,14 +30,6 @@ public record TableEntry(TableName name, String metadataLocation) {
     return catalog.list(PREFIX, TableEntry.class).values();
   }
 
-  static List<TableEntry> putBy(Change change) {
-    return change.writes().entrySet().stream()
-        .filter(write -> write.getKey().startsWith(PREFIX))
-        .flatMap(write -> write.getValue().stream())
-        .map(json -> Json.MAPPER.convertValue(json, TableEntry.class))
-        .toList();
-  }
-
   /** The name of the folder that has the table's files. It stays the same through renames. */
   String folder() {
     return FileNames.parse(FileNames.key(metadataLocation)).orElseThrow().folder();

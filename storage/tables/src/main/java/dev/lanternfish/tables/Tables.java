@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.Optional;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -24,12 +26,32 @@ import java.util.function.Supplier;
 public final class Tables {
   private final Storage storage;
   private final Catalog catalog;
-  private final String pinKey = Retention.NODE_PINS + UUID.randomUUID();
 
-  /** For each open transaction, or one that is being begun, the oldest version that it needs. */
+  /** For each open transaction or {@link Hold}, the oldest version that it needs. */
   private final Map<Object, Long> openVersions = new ConcurrentHashMap<>();
 
-  private volatile Supplier<OptionalLong> oldestInUse = this::oldestOpenVersion;
+  private volatile Readers readers = new Alone();
+
+  /** Keeps the files of a version, and of all later ones, until it is closed. */
+  public interface Hold extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** A coordinator that hears from no other. */
+  private final class Alone implements Readers {
+    private final String name = UUID.randomUUID().toString();
+
+    @Override
+    public String self() {
+      return name;
+    }
+
+    @Override
+    public Use ask(Map<String, Long> pins) {
+      return new Use(oldestOpenVersion(), Set.of());
+    }
+  }
 
   public Tables(Storage storage, Catalog catalog) {
     this.storage = storage;
@@ -55,13 +77,9 @@ public final class Tables {
 
   /** Takes a way to read the catalog that gives no older one than this process has seen. */
   public Transaction begin(Supplier<CatalogSnapshot> newest) {
-    Object beginning = new Object();
-    openVersions.put(beginning, catalog.cached().version());
-    try {
+    try (var _ = hold(catalog.cached().version())) {
       CatalogSnapshot base = newest.get();
       return open(new Transaction(this, storage, base, new FileNames(base, false)), base);
-    } finally {
-      openVersions.remove(beginning);
     }
   }
 
@@ -83,17 +101,31 @@ public final class Tables {
     return Change.NONE.delete(Retention.JOB_PINS + holder);
   }
 
-  /** Lets the next collection delete the versions of a table that were replaced so long ago. */
-  public void retain(TableName name, Duration period) {
+  /**
+   * Deletes the versions of a table that were replaced so long ago, whatever its name is by now.
+   *
+   * @return what keeps some of them for the time being, if anything does
+   */
+  public Optional<String> vacuum(Table table, Duration period) {
+    long target = retain(table, period);
+    collectGarbage();
+    CatalogSnapshot newest = catalog.cached();
+    if (Retention.horizon(newest, table.entry().folder()) < target) {
+      return Optional.of("an older transaction or cursor, or a coordinator that does not answer");
+    }
+    return Retention.isHeldByJob(newest, table.entry(), target)
+        ? Optional.of("a job that has not committed")
+        : Optional.empty();
+  }
+
+  /** Lets the next collection do so, and returns the oldest version that is to be kept. */
+  long retain(Table table, Duration period) {
     long target =
         period.isZero()
             ? catalog.snapshot().version()
             : catalog.versionAt(Instant.now().minus(period));
-    catalog.commit(
-        newest ->
-            TableEntry.find(newest, name)
-                .map(table -> Retention.vacuum(newest, table.folder(), target))
-                .orElse(Change.NONE));
+    catalog.commit(newest -> Retention.vacuum(newest, table.entry().folder(), target));
+    return target;
   }
 
   /** Refuses a period for which replaced versions are not kept anyway. */
@@ -115,9 +147,27 @@ public final class Tables {
     return collectGarbage(Instant.now());
   }
 
-  /** Takes a way to ask all coordinators for the least of their {@link #oldestOpenVersion}s. */
-  public void learnOldestInUseFrom(Supplier<OptionalLong> coordinators) {
-    oldestInUse = coordinators;
+  /** From now on, a collection spares what these coordinators are reading. */
+  public void shareWith(Readers coordinators) {
+    readers = coordinators;
+  }
+
+  /** Protects what this coordinator reads from now on for a day, even if it cannot be asked. */
+  public void renewPin() {
+    // In this order, since a transaction that begins in between has the cached version at least.
+    long known = catalog.cached().version();
+    long oldest = Math.min(known, oldestOpenVersion().orElse(known));
+    catalog.commit(_ -> Change.NONE.put(Retention.NODE_PINS + readers.self(), oldest));
+  }
+
+  /** For a coordinator that stops. */
+  public void removePin() {
+    removePin(readers.self());
+  }
+
+  private void removePin(String holder) {
+    String key = Retention.NODE_PINS + holder;
+    catalog.commit(newest -> newest.contains(key) ? Change.NONE.delete(key) : Change.NONE);
   }
 
   int collectGarbage(Instant now) {
@@ -125,7 +175,9 @@ public final class Tables {
     long target = catalog.versionAt(now.minus(Retention.PERIOD));
     // A transaction that begins after the question has this version at least.
     long known = catalog.cached().version();
-    long oldest = Math.min(known, oldestInUse.get().orElse(known));
+    Readers.Use use = readers.ask(Retention.nodePins(catalog.cached(), target));
+    long oldest = Math.min(known, use.oldest().orElse(known));
+    use.ended().forEach(this::removePin);
     var formerHorizon = new AtomicReference<OptionalLong>();
     CatalogSnapshot after =
         catalog.commit(
@@ -145,20 +197,10 @@ public final class Tables {
     return openVersions.values().stream().mapToLong(Long::longValue).min();
   }
 
-  CatalogSnapshot commit(FileNames names, Function<CatalogSnapshot, Change> update) {
-    long version = names.catalogVersion();
-    return catalog.commit(
-        newest -> {
-          if (names.forJob() && Retention.isPinned(newest, version)) {
-            return update.apply(newest);
-          }
-          Retention.requireKept(version, Retention.horizon(newest));
-          Change change = update.apply(newest);
-          for (TableEntry table : TableEntry.putBy(change)) {
-            Retention.requireKept(version, Retention.horizon(newest, table.folder()));
-          }
-          return change;
-        });
+  Hold hold(long version) {
+    Object holder = new Object();
+    openVersions.put(holder, version);
+    return () -> openVersions.remove(holder);
   }
 
   /** Keeps an earlier version too, for as long as the transaction is open. */
@@ -181,16 +223,5 @@ public final class Tables {
   private Transaction open(Transaction transaction, CatalogSnapshot oldestNeeded) {
     openVersions.put(transaction, oldestNeeded.version());
     return transaction;
-  }
-
-  private void renewPin() {
-    OptionalLong oldest = oldestOpenVersion();
-    catalog.commit(
-        newest -> {
-          if (oldest.isPresent()) {
-            return Change.NONE.put(pinKey, oldest.getAsLong());
-          }
-          return newest.contains(pinKey) ? Change.NONE.delete(pinKey) : Change.NONE;
-        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.LinkedHashSet;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -66,6 +67,13 @@ public final class Transaction implements AutoCloseable {
   private CatalogSnapshot base;
   private CatalogSnapshot view;
   private @Nullable String claimant;
+  private final Set<Retention.Held> held = new LinkedHashSet<>();
+
+  /** The oldest version whose files it may read. */
+  private long oldestRead;
+
+  /** The oldest version after its own whose files the changes may name. */
+  private long mergedOnto = Long.MAX_VALUE;
 
   Transaction(Tables tables, Storage storage, CatalogSnapshot base, FileNames names) {
     this.tables = tables;
@@ -75,6 +83,7 @@ public final class Transaction implements AutoCloseable {
     merge = new TableMerge(storage.metadata(), editor);
     this.base = base;
     view = base;
+    oldestRead = base.version();
   }
 
   /** The catalog with this transaction's changes. Its version is that of its snapshot. */
@@ -119,23 +128,45 @@ public final class Transaction implements AutoCloseable {
     return find(name).map(entry -> new Table(entry, storage.metadata(), names));
   }
 
-  /** A table as it was committed at a time, or in the snapshot if that is older. */
+  /** A table as it was last committed by a time. For a time still to come, that is its snapshot. */
   public Table tableAsOf(TableName name, Instant time) {
     TableEntry entry = entry(name);
     TableEntry committed = changeOf(name).before();
     if (committed == null) {
       throw TimeTravel.notKept(entry, "it did not exist yet");
     }
-    Replaced<TableEntry> old = TimeTravel.find(tables.catalog(), base, committed, time);
-    tables.reach(this, old.until() - 1);
-    return new Table(
-        new TableEntry(name, old.value().metadataLocation()), storage.metadata(), names);
+    TableEntry found = committed;
+    if (!time.isAfter(Instant.now())) {
+      found = read(new TimeTravel(tables.catalog(), storage.metadata(), base, committed).find(time));
+    }
+    return new Table(new TableEntry(name, found.metadataLocation()), storage.metadata(), names);
   }
 
-  /** Once committed, keeps this snapshot of the tables that were looked up so far, for a job. */
+  /** A table as it was last committed, even if that was after the snapshot. */
+  public Optional<Table> latest(TableName name) {
+    CatalogSnapshot newest = tables.catalog().snapshot();
+    return TableEntry.find(newest, name)
+        .map(entry -> read(new Retention.Held(entry, newest.version(), null)))
+        .map(entry -> new Table(entry, storage.metadata(), names));
+  }
+
+  private TableEntry read(Retention.Held version) {
+    held.add(version);
+    oldestRead = Math.min(oldestRead, version.catalogVersion());
+    tables.reach(this, version.catalogVersion());
+    return version.table();
+  }
+
+  /** Keeps the files that it has read so far, even after it is closed. */
+  public Tables.Hold hold() {
+    return tables.hold(oldestRead);
+  }
+
+  /** Once committed, keeps the versions of the tables that were looked up so far, for a job. */
   public Change pin(String holder) {
     return Change.NONE.put(
-        Retention.JOB_PINS + holder, new Retention.Pin(names.catalogVersion(), foldersUsed));
+        Retention.JOB_PINS + holder,
+        new Retention.Pin(names.catalogVersion(), foldersUsed, List.copyOf(held)));
   }
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
@@ -257,15 +288,17 @@ public final class Transaction implements AutoCloseable {
    */
   public void catchUp(TableName name, String job) {
     Table seen = existing(name);
+    CatalogSnapshot now = tables.catalog().snapshot();
     TableEntry newest =
-        TableEntry.find(tables.catalog().snapshot(), name)
-            .filter(now -> new Table(now, storage.metadata(), names).continues(seen))
+        TableEntry.find(now, name)
+            .filter(entry -> new Table(entry, storage.metadata(), names).continues(seen))
             .orElseThrow(
                 () ->
                     new ConflictException(
                         "table \"%s\" was dropped, renamed or altered while the job ran"
                             .formatted(name)));
     claimant = job;
+    mergedOnto = Math.min(mergedOnto, now.version());
     base = base.with(newest.put());
     view = base;
   }
@@ -307,21 +340,25 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
-    try {
+    // A job's pin does not hold the versions that it merges onto.
+    try (var _ = tables.hold(tables.catalog().cached().version())) {
       for (int attempt = 1; ; attempt++) {
         long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
         try {
-          return tables.commit(
-              names,
+          return tables.catalog().commit(
               newest -> {
-                // Kept, so that the next lost race starts from here.
-                changes = merged(newest, maxCost);
-                changes.forEach(change -> Claim.check(newest, change, claimant));
-                Change all = writes(changes, newest).and(replay(newest, true));
+                requireKept(newest);
+                // Others' changes in the same entry may never commit, so nothing of them is kept.
+                mergeOnto(newest.committed(), maxCost);
+                List<TableChange> proposed = merged(newest, maxCost);
+                proposed.forEach(change -> Claim.check(newest, change, claimant));
+                Change all = writes(proposed, newest).and(replay(newest, true));
                 return all.and(last.apply(newest.with(all)));
               });
         } catch (TableMerge.TooCostly _) {
-          changes = merged(tables.catalog().snapshot(), Long.MAX_VALUE);
+          CatalogSnapshot newest = tables.catalog().snapshot();
+          requireKept(newest);
+          mergeOnto(newest, Long.MAX_VALUE);
         }
       }
     } finally {
@@ -334,6 +371,27 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     tables.forget(this);
+  }
+
+  /** Throws if the collector may have deleted a file that the changes name. */
+  private void requireKept(CatalogSnapshot newest) {
+    long version = names.catalogVersion();
+    long oldest = names.forJob() && Retention.isPinned(newest, version) ? mergedOnto : version;
+    Retention.requireKept(oldest, Retention.horizon(newest));
+    for (TableChange change : changes) {
+      if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
+        Retention.requireKept(oldest, Retention.horizon(newest, after.folder()));
+      }
+    }
+  }
+
+  /** Keeps the result, so that the next lost race starts from here. */
+  private void mergeOnto(CatalogSnapshot committed, long maxCost) {
+    List<TableChange> moved = merged(committed, maxCost);
+    if (!moved.equals(changes)) {
+      mergedOnto = Math.min(mergedOnto, committed.version());
+      changes = moved;
+    }
   }
 
   private void moveTo(CatalogSnapshot catalog, boolean withConditions) {

@@ -141,6 +141,28 @@ class BackupTest {
   }
 
   @Test
+  void thePastThatAJobReadsIsRestoredToo() throws IOException {
+    Instant before = Instant.now();
+    original.commit(transaction -> transaction.truncate(T));
+    long version = original.catalog.snapshot().version();
+    try (Transaction trial = original.tables.begin()) {
+      trial.tableAsOf(T, before);
+      original.catalog.bookmark(version);
+      original.catalog.commit(_ -> trial.pin("rescue"));
+    }
+    Backup.run(store, backup, LAYOUT);
+    destroyOriginal();
+
+    Warehouse restored = restore(backup, "restored");
+    restored.collect(Instant.now().plus(Duration.ofDays(2)));
+
+    try (Transaction job = restored.tables.beginAt(version)) {
+      assertThat(restored.read(job.tableAsOf(T, before).source()))
+          .containsExactlyInAnyOrder(row(1L), row(2L), row(3L));
+    }
+  }
+
+  @Test
   void aSecondBackupCopiesWhatIsNewAndForgetsWhatIsGone() {
     Backup.run(store, backup, LAYOUT);
     assertThat(Backup.run(store, backup, LAYOUT).copied().files()).isZero();

@@ -225,7 +225,7 @@ class CollectorTest {
   void aVacuumWaitsForReadersAndThenDeletesAtOnce() {
     try (Transaction reading = one.tables.begin()) {
       one.commit(transaction -> transaction.truncate(T));
-      one.tables.retain(T, Duration.ZERO);
+      one.tables.retain(one.table(), Duration.ZERO);
       one.collect(now);
       assertThat(coldNode().read(reading)).containsExactly(row(1L));
     }
@@ -240,7 +240,7 @@ class CollectorTest {
     try (Transaction unheard = one.tables.begin()) {
       one.insert(unheard, List.of(row(2L)));
       other.insert(List.of(row(3L)));
-      other.tables.retain(T, Duration.ZERO);
+      other.tables.retain(other.table(), Duration.ZERO);
       other.collect(now);
 
       assertFails(unheard::commit, SqlState.SERIALIZATION_FAILURE, "too old");

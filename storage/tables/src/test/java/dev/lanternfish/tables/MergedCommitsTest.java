@@ -56,7 +56,7 @@ class MergedCommitsTest {
 
   /** As a coordinator that hears from no other. */
   private void vacuum() {
-    other.tables.retain(T, Duration.ZERO);
+    other.tables.retain(other.table(), Duration.ZERO);
     other.collect(Instant.now());
   }
 
@@ -81,8 +81,7 @@ class MergedCommitsTest {
         beforeEntries.add(
             () -> {
               other.commit(same -> same.replace(T, first, List.of()));
-              other.tables.learnOldestInUseFrom(() -> java.util.OptionalLong.of(newer.catalog().version()));
-              vacuum();
+              try (var _ = other.tables.hold(newer.catalog().version())) { vacuum(); }
             });
         one.catalog.commit(_ -> Change.NONE.put("traffic", 2));
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -30,6 +31,7 @@ class RetentionTest {
 
   private Instant now = Instant.now();
   private boolean refusesDeletes;
+  private Runnable beforeEntry = () -> {};
   private final ObjectStore store =
       new InMemoryStore(() -> now) {
         @Override
@@ -38,6 +40,16 @@ class RetentionTest {
             throw StoreException.unclear("no reply", null);
           }
           super.delete(key);
+        }
+
+        @Override
+        public boolean putIfAbsent(String key, byte[] content) {
+          if (key.startsWith("catalog/log/")) {
+            Runnable once = beforeEntry;
+            beforeEntry = () -> {};
+            once.run();
+          }
+          return super.putIfAbsent(key, content);
         }
       };
   private final Warehouse one = new Warehouse(store);
@@ -188,7 +200,7 @@ class RetentionTest {
     one.commit(transaction -> transaction.truncate(T));
     try (Transaction reading = one.tables.begin()) {
       Table past = reading.tableAsOf(T, before);
-      one.tables.retain(T, Duration.ZERO);
+      one.tables.retain(one.table(), Duration.ZERO);
       one.collect(now);
       assertThat(new Warehouse(store).read(past.source())).containsExactly(row(1L));
     }
@@ -197,5 +209,72 @@ class RetentionTest {
 
     assertNotKept(() -> readAsOf(T, before), "vacuumed");
     assertThat(readAsOf(T, Instant.now())).isEmpty();
+  }
+
+  @Test
+  void aVacuumLeavesOtherTablesPastsReadable() {
+    passDays();
+    one.collect(now);
+    IntStream.range(0, 400).forEach(n -> other.catalog.commit(_ -> Change.NONE.put("traffic", n)));
+    one.commit(transaction -> transaction.create(U, COLUMNS, Map.of()));
+    Instant before = Instant.now();
+
+    one.tables.retain(one.table(), Duration.ZERO);
+    one.collect(now);
+
+    assertThat(readAsOf(U, before)).isEmpty();
+  }
+
+  @Test
+  void aCommitOnItsWayNeverCountsForATimeThatHasBeenRead() {
+    var time = new AtomicReference<Instant>();
+    beforeEntry =
+        () -> {
+          time.set(Instant.now());
+          assertThat(readAsOf(T, time.get())).containsExactly(row(1L));
+        };
+
+    one.insert(List.of(row(2L)));
+
+    assertThat(readAsOf(T, time.get())).containsExactly(row(1L));
+    assertThat(readAsOf(T, Instant.now())).hasSize(2);
+  }
+
+  @Test
+  void aTimeAfterTheSnapshotGivesTheSameRowsAsInAnyOtherTransaction() {
+    try (Transaction older = one.tables.begin()) {
+      other.insert(List.of(row(2L)));
+      Instant time = Instant.now();
+      assertThat(one.read(older.tableAsOf(T, time).source())).hasSize(2);
+
+      other.commit(transaction -> transaction.drop(T));
+      assertThat(one.read(older.tableAsOf(T, time).source())).hasSize(2);
+    }
+  }
+
+  @Test
+  void aJobKeepsTheVersionsThatItReadsBesidesItsSnapshot() {
+    Instant before = Instant.now();
+    one.commit(transaction -> transaction.truncate(T));
+    long version;
+    Table later;
+    try (Transaction trial = one.tables.begin()) {
+      version = trial.catalog().version();
+      trial.tableAsOf(T, before);
+      other.insert(List.of(row(2L)));
+      later = trial.latest(T).orElseThrow();
+      one.catalog.bookmark(version);
+      one.catalog.commit(_ -> trial.pin("job"));
+    }
+    one.commit(transaction -> transaction.truncate(T));
+    passDays();
+
+    one.collect(now);
+
+    Warehouse cold = new Warehouse(store);
+    try (Transaction job = cold.tables.beginAt(version)) {
+      assertThat(cold.read(job.tableAsOf(T, before).source())).containsExactly(row(1L));
+      assertThat(cold.read(later.source())).containsExactly(row(2L));
+    }
   }
 }

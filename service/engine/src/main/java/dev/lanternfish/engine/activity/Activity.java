@@ -60,6 +60,7 @@ public final class Activity {
   private final CallStats spentBefore;
   private final Instant started = Instant.now();
   private final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Need> needs = ConcurrentHashMap.newKeySet();
   private final List<String> remarks = new CopyOnWriteArrayList<>();
@@ -236,7 +237,13 @@ public final class Activity {
     detach();
     failure = error == null ? null : Failure.of(error);
     ended = Instant.now();
+    over.complete(null);
     return true;
+  }
+
+  /** Takes a quick action, which runs at once if it has ended already. */
+  public void whenEnded(Runnable action) {
+    var _ = over.thenRun(action);
   }
 
   /** Says why a job is not advancing, until it starts another plan. */

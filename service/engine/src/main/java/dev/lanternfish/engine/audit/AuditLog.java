@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.audit;
 
+import dev.lanternfish.engine.catalog.Work;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
@@ -111,12 +112,9 @@ public final class AuditLog {
   }
 
   /** The table with every coordinator's records so far, unless there have been none. */
-  public Optional<ScanSource.Table> read() {
+  public Optional<ScanSource.Table> read(Work reader) {
     coordinators.askAll(FLUSH, true);
-    // Its files outlast the transaction, since a replaced file is kept for a day.
-    try (Transaction transaction = tables.begin()) {
-      return transaction.table(TABLE).map(Table::source);
-    }
+    return reader.latest(TABLE).map(Table::source);
   }
 
   /** Removes the days that are past the retention period, and merges each day's small files. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.catalog;
 
+import dev.lanternfish.tables.Tables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -99,6 +100,16 @@ public final class Work implements AutoCloseable {
 
   public Table tableAsOf(RelationEntry relation, Instant time) {
     return staged.tableAsOf(relation.tableName(), time);
+  }
+
+  /** See {@link Transaction#latest}. */
+  public Optional<Table> latest(TableName name) {
+    return staged.latest(name);
+  }
+
+  /** See {@link Transaction#hold}. */
+  public Tables.Hold holdFiles() {
+    return staged.hold();
   }
 
   /** Something about a table, for a list of all tables, which a damaged one must not break. */

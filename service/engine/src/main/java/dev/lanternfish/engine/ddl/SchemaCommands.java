@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
@@ -56,6 +57,7 @@ public final class SchemaCommands {
 
   private void vacuum(SchemaStatement.Compact compact) {
     RelationEntry relation = scope.names().require(compact.name());
+    Table table = scope.transaction().table(relation);
     if (compact.retain() instanceof String retain) {
       Duration period = retention(retain);
       Tables tables = scope.services().tables();
@@ -65,12 +67,18 @@ public final class SchemaCommands {
           _ -> {
             // Its own snapshot would keep the files that it has just replaced.
             work.close();
-            tables.retain(relation.tableName(), period);
-            tables.collectGarbage();
+            tables.vacuum(table, period).ifPresent(holder -> warnOfKeptVersions(table, holder));
           });
     }
-    Table table = scope.transaction().table(relation);
     Compaction.merge(scope, table, table.untidyFiles());
+  }
+
+  private void warnOfKeptVersions(Table table, String holder) {
+    scope.caller().notice(
+        Notice.warning(
+            SqlState.WARNING,
+            "earlier versions of \"%s\" are kept for %s, and go at the first collection after that"
+                .formatted(table.name(), holder)));
   }
 
   private static Duration retention(String text) {

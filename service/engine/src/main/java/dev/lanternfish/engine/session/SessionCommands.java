@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import static java.util.Objects.requireNonNull;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -118,6 +119,9 @@ final class SessionCommands {
     }
     session.portals().add(declare.name(), portal);
     session.runner().declare(portal, declare.query());
+    if (declare.withHold()) {
+      requireNonNull(portal.activity()).whenEnded(transaction.work().holdFiles()::close);
+    }
     return new Result.Command("DECLARE CURSOR");
   }
 

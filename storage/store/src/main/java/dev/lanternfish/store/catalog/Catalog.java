@@ -160,6 +160,23 @@ public final class Catalog {
     return low;
   }
 
+  /**
+   * A catalog with every commit that counts as made by a time that has passed. An entry is stamped
+   * before it is sent, so one that is on its way loses its number here, and is stamped anew.
+   */
+  public CatalogSnapshot closedAt(Instant time) {
+    CatalogSnapshot current = snapshot();
+    if (isClosed(current, time)) {
+      return current;
+    }
+    decide(current.version() + 1, Entry.of(current, Change.NONE));
+    return snapshot();
+  }
+
+  private boolean isClosed(CatalogSnapshot catalog, Instant time) {
+    return catalog.version() > reader.floor() && commitAt(catalog.version()).time().isAfter(time);
+  }
+
   /** The commit that made a version, which must not have been pruned. */
   public Commit commitAt(long version) {
     return new Commit(log, version, log.require(version));
@@ -226,6 +243,10 @@ public final class Catalog {
       batch.forEach(request -> request.result = result);
     } catch (RuntimeException e) {
       batch.forEach(request -> request.failure = e);
+    } catch (Error e) {
+      // This thread's own commit may still be waiting, and another thread would make it.
+      SqlException failure = SqlException.from(e);
+      batch.forEach(request -> request.failure = failure);
     } finally {
       batch.forEach(request -> request.done = true);
     }
@@ -246,12 +267,17 @@ public final class Catalog {
         untilAnswered(patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT));
       }
       Entry entry = Entry.of(base, combined);
-      Entry winner = decide(base.version() + 1, entry);
-      CatalogSnapshot result = confirm(base, winner);
-      if (winner.id().equals(entry.id())) {
-        Metrics.counter("lanternfish.catalog.entries").increment();
-        checkpointIfDue(result);
-        return result;
+      try {
+        Entry winner = decide(base.version() + 1, entry);
+        CatalogSnapshot result = confirm(base, winner);
+        if (winner.id().equals(entry.id())) {
+          Metrics.counter("lanternfish.catalog.entries").increment();
+          checkpointIfDue(result);
+          return result;
+        }
+      } catch (Error e) {
+        undecided = base.version() + 1;
+        throw unknownOutcome(SqlException.from(e).getMessage(), e);
       }
       Metrics.counter("lanternfish.catalog.lost.races").increment();
       if (patience.isSpent()) {
@@ -341,7 +367,8 @@ public final class Catalog {
     if (snapshot.version() % CHECKPOINT_INTERVAL == 0) {
       try {
         log.checkpoint(snapshot);
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | Error e) {
+        // The commit has happened, even if the heap has no room for a copy of the catalog.
         LOG.warn("Could not write catalog checkpoint {}", snapshot.version(), e);
       }
     }

@@ -62,11 +62,17 @@ public final class CatalogSnapshot {
   private final long version;
   private final @Nullable UUID lastEntry;
   private final SortedMap<String, Versioned> entries;
+  private final @Nullable CatalogSnapshot committed;
 
   CatalogSnapshot(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {
+    this(version, lastEntry, entries, null);
+  }
+
+  private CatalogSnapshot(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries, @Nullable CatalogSnapshot committed) {
     this.version = version;
     this.lastEntry = lastEntry;
     this.entries = entries;
+    this.committed = committed;
   }
 
   /** The number of the last log entry included. */
@@ -106,7 +112,12 @@ public final class CatalogSnapshot {
   public CatalogSnapshot with(Change change) {
     return change.isEmpty()
         ? this
-        : new CatalogSnapshot(version, lastEntry, next(change, null).entries);
+        : new CatalogSnapshot(version, lastEntry, next(change, null).entries, committed());
+  }
+
+  /** This version as the log has it, without the changes that {@link #with} has added. */
+  public CatalogSnapshot committed() {
+    return committed == null ? this : committed;
   }
 
   CatalogSnapshot next(Change change, @Nullable UUID entry) {

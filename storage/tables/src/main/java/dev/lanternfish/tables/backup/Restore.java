@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.backup;
 
+import static java.util.Objects.requireNonNull;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -65,8 +66,12 @@ public final class Restore {
                 source.tables(), old -> Map.entry(old, editor.relocate(source.table(old), store)))
             .stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    Change pins =
+        Retention.relocate(
+            catalog,
+            old -> new TableEntry(old.name(), requireNonNull(moved.get(old.metadataLocation()))));
     Installation installation =
-        new Installation(store, relocated(catalog, moved).with(pause.apply(catalog)));
+        new Installation(store, relocated(catalog, moved).with(pins).with(pause.apply(catalog)));
     source.forEachPinned(version -> installation.bookmark(relocated(version, moved)));
     installation.finish(first -> Retention.startAt(catalog, first));
 

@@ -86,6 +86,7 @@ final class Source {
     }
     Set<String> held = new LinkedHashSet<>();
     TableEntry.all(catalog).forEach(table -> held.add(table.metadataLocation()));
+    Retention.held(catalog).forEach(version -> held.add(version.table().metadataLocation()));
     for (Retention.Pin pin : Retention.pins(catalog)) {
       attempt(
           () ->

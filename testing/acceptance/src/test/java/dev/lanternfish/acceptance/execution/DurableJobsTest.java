@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.execution;
 
+import dev.lanternfish.tables.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -392,8 +393,13 @@ class DurableJobsTest {
     try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"));
         Storage storage = new Storage(store, S3Settings.NONE)) {
       Tables tables = new Tables(storage, new Catalog(store));
-      tables.retain(new TableName("public", "source"), Duration.ZERO);
-      assertThat(tables.collectGarbage()).isPositive();
+      Table source;
+      try (Transaction transaction = tables.begin()) {
+        source = transaction.table(new TableName("public", "source")).orElseThrow();
+      }
+      int files = store.list("tables/").size();
+      assertThat(tables.vacuum(source, Duration.ZERO)).hasValue("a job that has not committed");
+      assertThat(store.list("tables/")).hasSizeLessThan(files);
     }
 
     sql.run("RESUME JOB pinned");

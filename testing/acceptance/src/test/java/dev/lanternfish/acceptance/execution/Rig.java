@@ -108,7 +108,7 @@ record Rig(TestCluster cluster) {
     return figures;
   }
 
-  static void signal(String name, LocalNode node) throws IOException, InterruptedException {
+  public static void signal(String name, LocalNode node) throws IOException, InterruptedException {
     String pid = Long.toString(node.process().orElseThrow().pid());
     assertThat(new ProcessBuilder("bash", "-c", "kill -\"$0\" \"$1\"", name, pid).start().waitFor())
         .isZero();

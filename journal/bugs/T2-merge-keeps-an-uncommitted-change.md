@@ -1,0 +1,11 @@
+# T2. A commit names a manifest that VACUUM has just deleted
+Status: fixed
+Found by: two independent testers (models), on commits and on small leads (as Y6)
+Test: `MergedCommitsTest.nothingIsKeptOfAChangeThatSharedALostEntry`
+
+Commits that wait on one coordinator share a log entry, and each is merged onto those before it. `Transaction.commit` kept that merge for its next try. If the
+entry lost and the earlier change then failed, the kept version still listed the failed change's manifest. That file bore the other transaction's older
+stamp, so `VACUUM ... RETAIN` deleted it, and the table that was then committed could not be read.
+
+A snapshot now knows its `committed()` part. A commit merges onto that and keeps the result, and then merges onto the entry's other changes for this try alone.
+A commit that both lost a race and shares its table with another in the entry merges twice.

@@ -1,0 +1,119 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.execution.Rig;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cluster.Member.Role;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What {@code VACUUM ... RETAIN} erases, and what it must leave. */
+@Timeout(120)
+class VacuumTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 2).withModels(1000);
+
+  private final int keeper = keeper();
+  @AutoClose private final Sql sql = new Sql(cluster.nodes().connect(keeper));
+
+  VacuumTest() throws Exception {}
+
+  private static int keeper() throws Exception {
+    try (Sql any = cluster.connect()) {
+      String first = cluster.nodes().nodes(Role.COORDINATOR).getFirst().name();
+      return any.rows("SELECT name FROM system.nodes WHERE keeper").getFirst().contains(first) ? 0 : 1;
+    }
+  }
+
+  private String now() throws SQLException {
+    return Sql.literal(sql.rows("SELECT clock_timestamp()").getFirst().getFirst());
+  }
+
+  /** Returns its warning, or an empty text. */
+  private String vacuum(String table) throws SQLException {
+    try (Statement statement = sql.connection().createStatement()) {
+      statement.execute("VACUUM " + table + " RETAIN '0 hours'");
+      return statement.getWarnings() == null ? "" : statement.getWarnings().getMessage();
+    }
+  }
+
+  /** A coordinator's own short transactions may hold back a first try. */
+  private void erasePastOf(String table) {
+    await().atMost(PATIENCE).until(() -> vacuum(table).isEmpty());
+  }
+
+  @Test
+  void itErasesThePastOfTheTableThatHadTheNameWhenItRan() throws Exception {
+    sql.run("CREATE TABLE live AS SELECT 1 AS id; CREATE TABLE staged AS SELECT 2 AS id");
+    sql.run("CREATE TABLE bystander (id int)");
+    String before = now();
+    sql.run("TRUNCATE live; TRUNCATE staged");
+
+    sql.run(
+        """
+        BEGIN; VACUUM live RETAIN '0 hours';
+        ALTER TABLE live RENAME TO former; ALTER TABLE staged RENAME TO live; COMMIT""");
+    erasePastOf("bystander");
+
+    assertThat(sql.number("SELECT id FROM live FOR SYSTEM_TIME AS OF " + before)).isEqualTo(2);
+    assertFails(sql, "SELECT id FROM former FOR SYSTEM_TIME AS OF " + before, "22023");
+  }
+
+  @Test
+  void aHeldCursorKeepsItsFilesUntilItIsClosed() throws Exception {
+    sql.run("CREATE TABLE browsed AS SELECT generate_series(1, 10) AS id");
+    String before = now();
+    try (Sql reader = cluster.connect()) {
+      reader.run("DECLARE pages CURSOR WITH HOLD FOR SELECT id FROM browsed");
+      sql.run("TRUNCATE browsed");
+
+      assertThat(vacuum("browsed")).contains("cursor");
+
+      assertThat(sql.rows("SELECT id FROM browsed FOR SYSTEM_TIME AS OF " + before)).hasSize(10);
+      assertThat(reader.rows("FETCH 3 FROM pages")).hasSize(3);
+      reader.run("CLOSE pages");
+      erasePastOf("browsed");
+    }
+    assertFails(sql, "SELECT id FROM browsed FOR SYSTEM_TIME AS OF " + before, "22023");
+  }
+
+  @Test
+  void aLostCoordinatorKeepsItsFilesUntilItIsKnownToHaveEnded() throws Exception {
+    sql.run("CREATE TABLE frozen AS SELECT generate_series(1, 100000) AS id");
+    LocalNode node = cluster.nodes().nodes(Role.COORDINATOR).get(1 - keeper);
+    try (Sql reader = new Sql(cluster.nodes().connect(1 - keeper))) {
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_namespace");
+      Rig.signal("STOP", node);
+      try {
+        awaitCoordinators(1);
+        sql.run("TRUNCATE frozen");
+        assertThat(vacuum("frozen")).contains("does not answer");
+      } finally {
+        Rig.signal("CONT", node);
+      }
+      awaitCoordinators(2);
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> { cluster.nodes().connect(1 - keeper).close(); return true; });
+      assertThat(reader.number("SELECT max(id) FROM frozen")).isEqualTo(100_000);
+
+      node.kill();
+      erasePastOf("frozen");
+    } finally {
+      cluster.nodes().up();
+    }
+  }
+
+  private void awaitCoordinators(int count) {
+    await().atMost(PATIENCE).ignoreExceptions()
+        .until(() -> sql.number("SELECT count(*) FROM system.nodes WHERE role = 'coordinator'") == count);
+  }
+}
