@@ -1,14 +1,14 @@
 package dev.lanternfish.net;
 
-import io.netty.channel.ConnectTimeoutException;
-import java.net.ConnectException;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -203,7 +203,8 @@ public final class RpcServer implements Rpc, AutoCloseable {
             .connect(address);
     connecting.addListener(
         result -> {
-          if (result.cause() instanceof ConnectException refusal && !(refusal instanceof ConnectTimeoutException)) {
+          if (result.cause() instanceof ConnectException refusal
+              && !(refusal instanceof ConnectTimeoutException)) {
             connection.fail(PeerLostException.ended(connection.peer(), Transport.reason(refusal)));
           } else if (!result.isSuccess()) {
             connection.lose(Transport.reason(result.cause()));

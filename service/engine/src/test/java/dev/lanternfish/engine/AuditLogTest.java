@@ -1,10 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.store.catalog.Catalog;
-import dev.lanternfish.tables.Tables;
-import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.plan.ScanSource;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,16 +8,21 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.job.ScriptedCoordinator;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.Tables;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AuditLogTest {

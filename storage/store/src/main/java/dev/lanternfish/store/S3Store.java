@@ -91,7 +91,7 @@ public final class S3Store implements ObjectStore {
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(ATTEMPTS)
                                 .circuitBreakerEnabled(false)
-.retryOnException(S3Store::isOverlap)
+                                .retryOnException(S3Store::isOverlap)
                                 .build()));
     URI endpoint = settings.endpoint();
     return (endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true))

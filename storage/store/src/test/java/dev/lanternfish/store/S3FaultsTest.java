@@ -195,7 +195,8 @@ class S3FaultsTest {
       if (landed) {
         upload.finish();
       } else {
-        assertThatThrownBy(upload::finish).matches(failure -> ((StoreException) failure).isUnclear());
+        assertThatThrownBy(upload::finish)
+            .matches(failure -> ((StoreException) failure).isUnclear());
       }
     }
   }

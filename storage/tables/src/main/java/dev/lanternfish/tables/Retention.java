@@ -1,18 +1,19 @@
 package dev.lanternfish.tables;
 
-import com.google.common.collect.Maps;
-import java.util.function.UnaryOperator;
-import java.time.Instant;
-import java.util.List;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,9 @@ public final class Retention {
 
   static final String JOB_PINS = "pin/job/";
 
-  /** The oldest version that each coordinator may be reading. These lapse unless they are renewed. */
+  /**
+   * The oldest version that each coordinator may be reading. These lapse unless they are renewed.
+   */
   static final String NODE_PINS = "pin/node/";
 
   private static final String HORIZON = "collection/horizon";
@@ -92,7 +95,8 @@ public final class Retention {
     long bound = Math.min(version, unchangedSince);
     return pins(catalog).stream().anyMatch(pin -> pin.holds(table) && pin.version() < bound)
         || held(catalog).stream()
-            .anyMatch(old -> old.table().folder().equals(table.folder()) && old.catalogVersion() < bound);
+            .anyMatch(
+                old -> old.table().folder().equals(table.folder()) && old.catalogVersion() < bound);
   }
 
   /** For a restored store, in which each table's version has another metadata file. */

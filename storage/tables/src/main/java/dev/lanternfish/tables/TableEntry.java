@@ -2,13 +2,11 @@ package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lanternfish.core.Json;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.net.URLEncoder;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 
 /** What the catalog holds for a table: where its current Iceberg metadata file is. */

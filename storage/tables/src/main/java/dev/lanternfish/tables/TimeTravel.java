@@ -67,7 +67,10 @@ final class TimeTravel {
     return TableEntry.all(newest).stream()
         .filter(this::isSameTable)
         .findFirst()
-        .map(last -> new Replaced<>(last, newest.version(TableEntry.key(last.name())), newest.version() + 1))
+        .map(
+            last ->
+                new Replaced<>(
+                    last, newest.version(TableEntry.key(last.name())), newest.version() + 1))
         .or(() -> ours(catalog.replacedSince(since, newest, TableEntry.PREFIX, TableEntry.class)))
         .orElseThrow(() -> notKept(table, "it has been dropped since"));
   }

@@ -1,12 +1,10 @@
 package dev.lanternfish.tables;
 
-import java.util.LinkedHashSet;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.TableChange.Reliance;
 import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
@@ -15,6 +13,7 @@ import dev.lanternfish.tables.iceberg.TableEditor;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,7 +136,8 @@ public final class Transaction implements AutoCloseable {
     }
     TableEntry found = committed;
     if (!time.isAfter(Instant.now())) {
-      found = read(new TimeTravel(tables.catalog(), storage.metadata(), base, committed).find(time));
+      found =
+          read(new TimeTravel(tables.catalog(), storage.metadata(), base, committed).find(time));
     }
     return new Table(new TableEntry(name, found.metadataLocation()), storage.metadata(), names);
   }
@@ -345,16 +345,19 @@ public final class Transaction implements AutoCloseable {
       for (int attempt = 1; ; attempt++) {
         long maxCost = attempt > CATCH_UPS ? Long.MAX_VALUE : MERGE_COST_IN_COMMIT;
         try {
-          return tables.catalog().commit(
-              newest -> {
-                requireKept(newest);
-                // Others' changes in the same entry may never commit, so nothing of them is kept.
-                mergeOnto(newest.committed(), maxCost);
-                List<TableChange> proposed = merged(newest, maxCost);
-                proposed.forEach(change -> Claim.check(newest, change, claimant));
-                Change all = writes(proposed, newest).and(replay(newest, true));
-                return all.and(last.apply(newest.with(all)));
-              });
+          return tables
+              .catalog()
+              .commit(
+                  newest -> {
+                    requireKept(newest);
+                    // Others' changes in the same entry may never commit, so nothing of them is
+                    // kept.
+                    mergeOnto(newest.committed(), maxCost);
+                    List<TableChange> proposed = merged(newest, maxCost);
+                    proposed.forEach(change -> Claim.check(newest, change, claimant));
+                    Change all = writes(proposed, newest).and(replay(newest, true));
+                    return all.and(last.apply(newest.with(all)));
+                  });
         } catch (TableMerge.TooCostly _) {
           CatalogSnapshot newest = tables.catalog().snapshot();
           requireKept(newest);

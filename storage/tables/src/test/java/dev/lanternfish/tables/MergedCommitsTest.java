@@ -3,7 +3,6 @@ package dev.lanternfish.tables;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
-import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -33,7 +32,9 @@ class MergedCommitsTest {
       new InMemoryStore() {
         @Override
         public boolean putIfAbsent(String key, byte[] content) {
-          if (!racing && key.startsWith("catalog/log/") && beforeEntries.poll() instanceof Runnable race) {
+          if (!racing
+              && key.startsWith("catalog/log/")
+              && beforeEntries.poll() instanceof Runnable race) {
             racing = true;
             race.run();
             racing = false;
@@ -63,7 +64,8 @@ class MergedCommitsTest {
   /** Returns once the commit waits for its turn. */
   private static CompletableFuture<?> enqueue(Transaction transaction) {
     var outcome = new CompletableFuture<>();
-    Thread thread = Thread.ofPlatform().start(() -> outcome.completeAsync(transaction::commit, Runnable::run));
+    Thread thread =
+        Thread.ofPlatform().start(() -> outcome.completeAsync(transaction::commit, Runnable::run));
     await().until(() -> thread.getState() == Thread.State.WAITING);
     return outcome;
   }
@@ -81,7 +83,9 @@ class MergedCommitsTest {
         beforeEntries.add(
             () -> {
               other.commit(same -> same.replace(T, first, List.of()));
-              try (var _ = other.tables.hold(newer.catalog().version())) { vacuum(); }
+              try (var _ = other.tables.hold(newer.catalog().version())) {
+                vacuum();
+              }
             });
         one.catalog.commit(_ -> Change.NONE.put("traffic", 2));
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.audit;
 
-import dev.lanternfish.engine.catalog.Work;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
@@ -10,6 +9,7 @@ import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.catalog.ClusterSetting;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.plan.Scan;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.catalog;
 
-import dev.lanternfish.tables.Tables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -9,6 +8,7 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
 import io.trino.spi.Page;
 import java.time.Instant;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Access;
@@ -13,6 +12,7 @@ import dev.lanternfish.engine.query.Compaction;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.tables.Table;
@@ -74,11 +74,13 @@ public final class SchemaCommands {
   }
 
   private void warnOfKeptVersions(Table table, String holder) {
-    scope.caller().notice(
-        Notice.warning(
-            SqlState.WARNING,
-            "earlier versions of \"%s\" are kept for %s, and go at the first collection after that"
-                .formatted(table.name(), holder)));
+    scope
+        .caller()
+        .notice(
+            Notice.warning(
+                SqlState.WARNING,
+                "earlier versions of \"%s\" are kept for %s, and go at the first collection after that"
+                    .formatted(table.name(), holder)));
   }
 
   private static Duration retention(String text) {

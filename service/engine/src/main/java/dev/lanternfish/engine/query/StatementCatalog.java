@@ -161,7 +161,8 @@ public final class StatementCatalog implements CatalogView {
             .caller()
             .pinnedFiles()
             .computeIfAbsent(
-                RecordViews.RECORDS.toString(), _ -> scope.services().audit().read(scope.transaction()).orElse(null)));
+                RecordViews.RECORDS.toString(),
+                _ -> scope.services().audit().read(scope.transaction()).orElse(null)));
   }
 
   private static Relation.Table readOnly(QualifiedName name, ScanSource source) {

@@ -75,6 +75,12 @@ final class OpenTransactions implements Readers {
   private static Optional<Peer> peer(String holder) {
     return Optional.of(HOLDER.matcher(holder))
         .filter(Matcher::matches)
-        .map(parts -> new Peer(parts.group(1), Long.parseLong(parts.group(2)), parts.group(3), Integer.parseInt(parts.group(4))));
+        .map(
+            parts ->
+                new Peer(
+                    parts.group(1),
+                    Long.parseLong(parts.group(2)),
+                    parts.group(3),
+                    Integer.parseInt(parts.group(4))));
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;

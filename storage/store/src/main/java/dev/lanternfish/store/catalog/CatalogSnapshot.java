@@ -68,7 +68,11 @@ public final class CatalogSnapshot {
     this(version, lastEntry, entries, null);
   }
 
-  private CatalogSnapshot(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries, @Nullable CatalogSnapshot committed) {
+  private CatalogSnapshot(
+      long version,
+      @Nullable UUID lastEntry,
+      SortedMap<String, Versioned> entries,
+      @Nullable CatalogSnapshot committed) {
     this.version = version;
     this.lastEntry = lastEntry;
     this.entries = entries;

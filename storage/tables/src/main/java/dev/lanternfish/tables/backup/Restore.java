@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.backup;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.catalog.CatalogSnapshot;

@@ -31,7 +31,9 @@ class VacuumTest {
   private static int keeper() throws Exception {
     try (Sql any = cluster.connect()) {
       String first = cluster.nodes().nodes(Role.COORDINATOR).getFirst().name();
-      return any.rows("SELECT name FROM system.nodes WHERE keeper").getFirst().contains(first) ? 0 : 1;
+      return any.rows("SELECT name FROM system.nodes WHERE keeper").getFirst().contains(first)
+          ? 0
+          : 1;
     }
   }
 
@@ -102,7 +104,14 @@ class VacuumTest {
         Rig.signal("CONT", node);
       }
       awaitCoordinators(2);
-      await().atMost(PATIENCE).ignoreExceptions().until(() -> { cluster.nodes().connect(1 - keeper).close(); return true; });
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                cluster.nodes().connect(1 - keeper).close();
+                return true;
+              });
       assertThat(reader.number("SELECT max(id) FROM frozen")).isEqualTo(100_000);
 
       node.kill();
@@ -113,7 +122,12 @@ class VacuumTest {
   }
 
   private void awaitCoordinators(int count) {
-    await().atMost(PATIENCE).ignoreExceptions()
-        .until(() -> sql.number("SELECT count(*) FROM system.nodes WHERE role = 'coordinator'") == count);
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                sql.number("SELECT count(*) FROM system.nodes WHERE role = 'coordinator'")
+                    == count);
   }
 }

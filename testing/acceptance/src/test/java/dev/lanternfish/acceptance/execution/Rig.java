@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.awaitility.core.ConditionFactory;
 
 /** What the tests of this package do to a cluster, and see of it from outside. */
-record Rig(TestCluster cluster) {
+public record Rig(TestCluster cluster) {
   static final String BUFFERED_BYTES = "lanternfish_node_buffered_bytes";
 
   static ConditionFactory eventually() {
