@@ -1,5 +1,11 @@
 package dev.lanternfish.core;
 
+import io.airlift.slice.Slices;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import com.google.common.primitives.Ints;
+import java.util.zip.CRC32C;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,46 +20,85 @@ import java.nio.file.Path;
 
 /**
  * A file on the node's own disk that only grows. It has no name once it is open, so a crash leaves
- * nothing behind. One thread at a time appends, and any may read.
+ * nothing behind. Each value is followed by its checksum. One thread at a time appends, and any may read.
  */
 public final class ScratchFile implements AutoCloseable {
   /** The JDK copies each heap buffer through a native one of the same size, and keeps that. */
   private static final int TRANSFER_BYTES = 128 << 10;
 
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private final Path directory;
   private final FileChannel channel;
   private volatile long length;
 
   public ScratchFile(Path directory) {
+    this.directory = directory;
     try {
       Path path = Files.createTempFile(Files.createDirectories(directory), "scratch", null);
       channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
-      throw SqlException.spillFailed(e);
+      throw ScratchException.of(e);
     }
   }
 
-  /** The file grows by all of the parts at once, or not at all. */
-  public void append(Slice... parts) {
-    long end = length;
-    try {
-      for (Slice part : parts) {
-        for (int done = 0; done < part.length(); ) {
-          ByteBuffer next = part.toByteBuffer(done, Math.min(part.length() - done, TRANSFER_BYTES));
-          done += channel.write(next, end + done);
-        }
-        end += part.length();
-      }
-    } catch (IOException e) {
-      throw SqlException.spillFailed(e);
+  /**
+   * The file grows by all of the values at once, or not at all.
+   *
+   * @return the offset of the first
+   */
+  @CanIgnoreReturnValue
+  public long append(Slice... values) {
+    long start = length;
+    long end = start;
+    for (Slice value : values) {
+      write(end, value);
+      write(end + value.length(), Slices.wrappedBuffer(checksum(end, value)));
+      end = next(end, value.length());
     }
     length = end;
+    return start;
   }
 
   public long length() {
     return length;
   }
 
+  /** The offset of the value that follows one of so many bytes. */
+  public static long next(long offset, int bytes) {
+    return offset + bytes + CHECKSUM_BYTES;
+  }
+
+  /** Reads one whole value, or throws XX001 if it is not what was written. */
   public byte[] read(long offset, int bytes) {
+    byte[] value = readUnchecked(offset, bytes);
+    byte[] stored = readUnchecked(offset + bytes, CHECKSUM_BYTES);
+    if (!Arrays.equals(stored, checksum(offset, Slices.wrappedBuffer(value)))) {
+      throw ScratchException.damaged(directory);
+    }
+    return value;
+  }
+
+  /** It covers the offset too, or a sound value in the wrong place would pass, and so would zeros. */
+  private static byte[] checksum(long offset, Slice value) {
+    var crc = new CRC32C();
+    crc.update(Longs.toByteArray(offset));
+    crc.update(value.toByteBuffer());
+    return Ints.toByteArray((int) crc.getValue());
+  }
+
+  private void write(long offset, Slice bytes) {
+    try {
+      for (int done = 0; done < bytes.length(); ) {
+        ByteBuffer next = bytes.toByteBuffer(done, Math.min(bytes.length() - done, TRANSFER_BYTES));
+        done += channel.write(next, offset + done);
+      }
+    } catch (IOException e) {
+      throw ScratchException.of(e);
+    }
+  }
+
+  private byte[] readUnchecked(long offset, int bytes) {
     byte[] into = new byte[bytes];
     try {
       for (int done = 0; done < bytes; ) {
@@ -65,7 +110,7 @@ public final class ScratchFile implements AutoCloseable {
         done += count;
       }
     } catch (IOException e) {
-      throw SqlException.spillFailed(e);
+      throw ScratchException.of(e);
     }
     return into;
   }
@@ -76,7 +121,7 @@ public final class ScratchFile implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw SqlException.spillFailed(e);
+      throw ScratchException.of(e);
     }
   }
 }

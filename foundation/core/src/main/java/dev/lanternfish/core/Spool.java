@@ -42,9 +42,9 @@ public final class Spool implements AutoCloseable {
     private final int length;
     private boolean released;
 
-    private Entry(Segment segment, int length) {
+    private Entry(Segment segment, long offset, int length) {
       this.segment = segment;
-      this.offset = segment.file.length() - length;
+      this.offset = offset;
       this.length = length;
     }
 
@@ -73,9 +73,9 @@ public final class Spool implements AutoCloseable {
       throw new SqlException(SqlState.QUERY_CANCELED, "the task has ended");
     }
     Segment segment = segmentWithRoom();
-    segment.file.append(value);
+    long offset = segment.file.append(value);
     segment.entries++;
-    return new Entry(segment, value.length());
+    return new Entry(segment, offset, value.length());
   }
 
   /** What its files take on the disk. */

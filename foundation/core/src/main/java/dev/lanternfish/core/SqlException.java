@@ -21,13 +21,6 @@ public class SqlException extends RuntimeException {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
   }
 
-  /** A failure to keep a statement's rows on the node's own disk. */
-  public static SqlException spillFailed(IOException e) {
-    boolean full = String.valueOf(e.getMessage()).contains("No space left");
-    return new SqlException(
-        full ? SqlState.DISK_FULL : SqlState.IO_ERROR, "could not spill to disk: " + e, e);
-  }
-
   /** The first SqlException or lack of memory among the causes, or else an internal error. */
   public static SqlException from(Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {

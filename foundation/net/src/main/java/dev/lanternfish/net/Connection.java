@@ -1,5 +1,6 @@
 package dev.lanternfish.net;
 
+import io.netty.util.ReferenceCountUtil;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -59,6 +60,9 @@ final class Connection implements Link {
   /** Whether a large message is going out a piece at a time, which the others must wait for. */
   private boolean inPieces;
 
+  /** The small messages that {@link #writeQueued} has copied and not yet written. */
+  private @Nullable ByteBuf batch;
+
   Connection(Peer peer, Topic topic, EventLoop thread, Rpc.Receiver receiver) {
     this.peer = peer;
     this.topic = topic;
@@ -94,7 +98,7 @@ final class Connection implements Link {
     handshake.pipeline().replace(handshake.handler(), null, new Inbound());
     Handshake.allowMessages(handshake.channel());
     trust = established;
-    checkTrust();
+    closeIfFails(this::checkTrust);
   }
 
   void secretsChanged() {
@@ -173,10 +177,29 @@ final class Connection implements Link {
 
   private void onThread(Runnable task) {
     try {
-      thread.execute(task);
+      thread.execute(() -> closeIfFails(task));
     } catch (RejectedExecutionException stopped) {
       closed.complete(new PeerLostException(peer, "this node is stopping"));
       drain();
+    }
+  }
+
+  /** A step that fails may have lost a message, so no later one may follow on this link. */
+  private void closeIfFails(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      abort(e);
+    }
+  }
+
+  /** Closes the link at once. Only the network thread may call it. */
+  private void abort(Throwable failure) {
+    boolean wasOpen = !closed.isDone();
+    closing = true;
+    finish(new PeerLostException(peer, Transport.reason(failure)));
+    if (wasOpen && !(failure instanceof IOException)) {
+      LOG.warn("Closed the {} link to {}", topic.name(), peer, failure);
     }
   }
 
@@ -197,34 +220,38 @@ final class Connection implements Link {
   private void writeQueued(Channel socket) {
     // Only what is queued now, so that a busy sender cannot keep this thread from its other links.
     long budget = unsentBytes.get();
-    ByteBuf batch = null;
-    for (ByteBuf message; budget > 0 && (message = queue.poll()) != null; ) {
+    // A message stays queued until it is copied, so that closing the link releases it.
+    for (ByteBuf message; budget > 0 && (message = queue.peek()) != null; ) {
       int length = message.readableBytes();
       budget -= Integer.BYTES + length;
-      batch = (batch == null ? socket.alloc().ioBuffer(2048) : batch).writeInt(length);
+      batch = batch == null ? socket.alloc().ioBuffer(2048) : batch;
+      batch.writeInt(length);
+      if (length < COPY_BELOW_BYTES) {
+        batch.writeBytes(message);
+        queue.remove().release();
+        if (batch.readableBytes() >= BATCH_BYTES) {
+          writeBatch(socket);
+        }
+        continue;
+      }
+      queue.remove();
+      writeBatch(socket);
       if (length > MessageDecoder.PIECE_BYTES) {
-        write(socket, batch);
         inPieces = true;
         writePiece(socket, message);
         return;
       }
-      if (length >= COPY_BELOW_BYTES) {
-        write(socket, batch);
-        write(socket, message);
-        batch = null;
-        continue;
-      }
-      batch.writeBytes(message);
-      message.release();
-      if (batch.readableBytes() >= BATCH_BYTES) {
-        write(socket, batch);
-        batch = null;
-      }
+      write(socket, message);
     }
-    if (batch != null) {
-      write(socket, batch);
-    }
+    writeBatch(socket);
     socket.flush();
+  }
+
+  private void writeBatch(Channel socket) {
+    if (batch instanceof ByteBuf full) {
+      batch = null;
+      write(socket, full);
+    }
   }
 
   /** The socket copies all that it is given to native memory, so it gets one piece at a time. */
@@ -255,7 +282,7 @@ final class Connection implements Link {
         .addListener(
             written -> {
               if (!written.isSuccess()) {
-                lose(Transport.reason(written.cause()));
+                abort(written.cause());
               } else if (unsentBytes.addAndGet(-length) <= LOW_WATER_BYTES) {
                 wakeSenders();
               }
@@ -277,6 +304,8 @@ final class Connection implements Link {
     if (channel != null) {
       channel.close();
     }
+    ReferenceCountUtil.release(batch);
+    batch = null;
     drain();
     wakeSenders();
     receiver.onClosed(this);
@@ -296,10 +325,7 @@ final class Connection implements Link {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-      if (!(failure instanceof IOException)) {
-        LOG.warn("Closing the {} link to {}", topic.name(), peer, failure);
-      }
-      lose(Transport.reason(failure));
+      abort(failure);
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.lanternfish.net;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -277,6 +281,40 @@ class RpcServerTest {
     link.close();
 
     assertThat(closedThere.join()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 100", "false, 20000", "false, 3000000", "true, 100"})
+  void aMessageThatCannotBeCopiedClosesTheLinkBeforeAnyLaterOne(boolean tls, int bytes) {
+    RpcServer asker = node("asker", "secret", tls);
+    RpcServer server = node("server", "secret", tls);
+    List<Integer> received = new CopyOnWriteArrayList<>();
+    var farEnd = new CompletableFuture<Link>();
+    server.receive(NUMBERS, (link, message) -> {
+      received.add(message.readableBytes());
+      farEnd.complete(link);
+    });
+    Link link = asker.link(server.self(), NUMBERS);
+    link.send(Unpooled.wrappedBuffer(new byte[1]));
+    CompletableFuture<SqlException> closed = farEnd.join().closed();
+
+    link.send(shortOfMemory(bytes));
+    // Enough to stand in for the missing bytes.
+    link.send(Unpooled.wrappedBuffer(new byte[bytes + 1]));
+
+    assertThat(closed).succeedsWithin(Duration.ofSeconds(10));
+    assertThat(link.closed()).succeedsWithin(Duration.ofSeconds(10));
+    assertThat(received).containsExactly(1);
+  }
+
+  /** A message that fails as it is copied to native memory. */
+  private static ByteBuf shortOfMemory(int bytes) {
+    return new UnpooledHeapByteBuf(ByteBufAllocator.DEFAULT, bytes, bytes) {
+      @Override
+      public byte[] array() {
+        throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+      }
+    }.writeZero(bytes);
   }
 
   private Transport transport() {

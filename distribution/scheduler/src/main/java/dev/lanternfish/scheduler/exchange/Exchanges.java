@@ -61,6 +61,7 @@ public final class Exchanges {
       Message message = MESSAGES[bytes.readByte()];
       long outletId = bytes.readLong();
       long inletId = bytes.readLong();
+      long pagesBefore = bytes.readLong();
       if (message == Message.TAKEN || message == Message.CLOSED) {
         RemoteInlet inlet = inlets.get(inletId);
         if (inlet != null && message == Message.TAKEN) {
@@ -77,16 +78,17 @@ public final class Exchanges {
       } else if (message == Message.OPEN) {
         outlet.onOpen(sender);
       } else if (message == Message.PAGE) {
-        outlet.onPage(sender, bytes);
+        outlet.onPage(sender, pagesBefore, bytes);
       } else {
-        outlet.onEnd(sender);
+        outlet.onEnd(sender, pagesBefore);
       }
     }
 
-    /** The sender fails for a broken stream. Its reader just never sees the end. */
+    /** Both ends of a stream fail, since only one of them may ever learn of a cut. */
     @Override
     public void onClosed(Link link) {
       inlets.values().forEach(inlet -> inlet.onClosed(link));
+      outlets.values().forEach(outlet -> outlet.onClosed(link));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.exchange;
 
+import io.airlift.slice.Slices;
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
 
 import dev.lanternfish.exec.Signal;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The sending end of a stream. It stays on one link, so no page is lost unnoticed. */
+/** The sending end of a stream. It stays on one link, and numbers its pages. */
 public final class RemoteInlet implements Inlet {
   /** Narrow rows fit a byte bound by the hundred thousand, and each may have cost a call. */
   private static final int WINDOW_PAGES = 8;
@@ -35,6 +36,7 @@ public final class RemoteInlet implements Inlet {
   private CompletableFuture<?> linkAwaited = NOT_BLOCKED;
   private long unsentBytes;
   private long untakenBytes;
+  private long sentPages;
   private int writers;
   private boolean endSent;
   private volatile boolean abandoned;
@@ -162,12 +164,12 @@ public final class RemoteInlet implements Inlet {
       unsentBytes -= page.length();
       untakenBytes += page.length();
       untaken.add(page.length());
-      Message.PAGE.send(link, target.outlet(), id, page);
+      Message.PAGE.send(link, target.outlet(), id, sentPages++, page);
     }
     memory.forceResize(unsentBytes);
     if (writers == 0 && unsent.isEmpty() && !endSent) {
       endSent = true;
-      Message.END.send(link, target.outlet(), id);
+      Message.END.send(link, target.outlet(), id, sentPages, Slices.EMPTY_SLICE);
     }
   }
 }

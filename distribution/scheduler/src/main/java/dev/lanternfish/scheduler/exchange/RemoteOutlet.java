@@ -1,5 +1,8 @@
 package dev.lanternfish.scheduler.exchange;
 
+import dev.lanternfish.net.PeerLostException;
+import java.util.HashMap;
+import java.util.Map;
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
 
 import dev.lanternfish.core.SqlException;
@@ -30,7 +33,10 @@ public final class RemoteOutlet implements Outlet {
   private final Reservation memory;
   private final Runnable unregister;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final Set<Sender> open = new HashSet<>();
+  /** The number of pages that each unfinished stream has brought. */
+  private final Map<Sender, Long> open = new HashMap<>();
+
+  private final CompletableFuture<SqlException> broken = new CompletableFuture<>();
   private final Signal changed = new Signal();
   private long bytes;
   private int senders;
@@ -72,16 +78,24 @@ public final class RemoteOutlet implements Outlet {
     return closed;
   }
 
+  /** Completes if a stream is cut or lacks a page. The reader then never sees the end. */
+  public CompletableFuture<SqlException> broken() {
+    return broken;
+  }
+
   synchronized void onOpen(Sender sender) {
     if (closed) {
       reply(sender, Message.CLOSED);
     } else {
-      open.add(sender);
+      open.put(sender, 0L);
     }
   }
 
   /** A page for which the heap has no room fails its reader, and not the link that others share. */
-  void onPage(Sender sender, ByteBuf message) {
+  void onPage(Sender sender, long pagesBefore, ByteBuf message) {
+    if (!follows(sender, pagesBefore)) {
+      return;
+    }
     int length = message.readableBytes();
     Supplier<Slice> page;
     try {
@@ -98,18 +112,42 @@ public final class RemoteOutlet implements Outlet {
         return;
       }
       entries.add(new Entry(sender, length, page));
+      open.put(sender, pagesBefore + 1);
       bytes += length;
       memory.forceResize(bytes);
     }
     changed.fire();
   }
 
-  void onEnd(Sender sender) {
+  void onEnd(Sender sender, long pages) {
+    if (!follows(sender, pages)) {
+      return;
+    }
     synchronized (this) {
       open.remove(sender);
     }
     reply(sender, Message.CLOSED);
     removeSender();
+  }
+
+  void onClosed(Link link) {
+    synchronized (this) {
+      if (open.keySet().stream().noneMatch(sender -> sender.link() == link)) {
+        return;
+      }
+    }
+    broken.complete(new PeerLostException(link.peer(), "an exchange was cut"));
+  }
+
+  /** Whether the stream has brought just so many pages. If not, it is broken. */
+  private boolean follows(Sender sender, long pages) {
+    synchronized (this) {
+      if (closed || open.getOrDefault(sender, -1L) == pages) {
+        return true;
+      }
+    }
+    broken.complete(new PeerLostException(sender.link().peer(), "an exchange lost a page"));
+    return false;
   }
 
   @Override
@@ -153,7 +191,7 @@ public final class RemoteOutlet implements Outlet {
     closed = true;
     senders = Integer.MAX_VALUE;
     unregister.run();
-    open.forEach(sender -> reply(sender, Message.CLOSED));
+    open.keySet().forEach(sender -> reply(sender, Message.CLOSED));
     entries.clear();
     memory.close();
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
+import dev.lanternfish.core.ScratchException;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
@@ -22,7 +23,7 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
     /** The node got no answer from the store, and any statement's tasks there would wait too. */
     STORE_SILENT,
     STORE_FULL,
-    /** The node's own disk is full. */
+    /** The node's own disk is full or faulty. */
     DISK;
 
     /** Whether it is trouble with the store that is no fault of the work, so a job waits for it. */
@@ -48,10 +49,7 @@ public record Failure(Cause cause, Peer node, SqlState state, String message) {
 
   private static Cause causeOf(SqlException error) {
     if (!(error instanceof StoreException store)) {
-      // A statement that passes its own cap on spill has the same state, and no such cause.
-      return error.getCause() instanceof IOException && error.state() == SqlState.DISK_FULL
-          ? Cause.DISK
-          : Cause.STATEMENT;
+      return error instanceof ScratchException ? Cause.DISK : Cause.STATEMENT;
     }
     return switch (store.state()) {
       case IO_ERROR -> store.isUnclear() ? Cause.STORE_SILENT : Cause.STORE_REFUSED;

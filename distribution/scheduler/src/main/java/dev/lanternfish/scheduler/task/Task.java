@@ -107,6 +107,7 @@ final class Task {
         new ArrayList<>(List.of(piece == null ? drivers.done() : piece.stored(drivers.done())));
     edges.inlets.forEach(inlet -> parts.add(inlet.delivered()));
     Futures.allOrFirstFailure(parts, done);
+    edges.outlets.forEach(outlet -> outlet.broken().thenAccept(done::completeExceptionally));
     if (!edges.inlets.isEmpty()) {
       // Drivers that wait for input would not notice that every reader has gone.
       CompletableFuture.allOf(parts.stream().skip(1).toArray(CompletableFuture[]::new))

@@ -54,8 +54,9 @@ public final class SpillFile implements Iterable<Page>, AutoCloseable {
           return endOfData();
         }
         int length = Ints.fromByteArray(file.read(offset, Integer.BYTES));
-        byte[] encoded = file.read(offset + Integer.BYTES, length);
-        offset += Integer.BYTES + length;
+        long start = ScratchFile.next(offset, Integer.BYTES);
+        byte[] encoded = file.read(start, length);
+        offset = ScratchFile.next(start, length);
         return PageCodec.decode(Slices.wrappedBuffer(encoded));
       }
     };
