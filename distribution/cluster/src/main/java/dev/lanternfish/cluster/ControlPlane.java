@@ -39,7 +39,7 @@ public final class ControlPlane implements Cluster, AutoCloseable {
   public ControlPlane(
       RpcServer rpc, ObjectStore store, Catalog catalog, Member self, Supplier<Load> load) {
     this.rpc = rpc;
-    this.environment = new NetworkEnvironment(rpc);
+    this.environment = new NetworkEnvironment(rpc, store);
     Supplier<Quotas> quotas = () -> Quotas.of(catalog.snapshot());
     this.node =
         new ControlNode(

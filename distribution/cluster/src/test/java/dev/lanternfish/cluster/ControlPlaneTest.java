@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster;
 
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -122,6 +123,24 @@ class ControlPlaneTest {
   }
 
   @Test
+  void aNodeOnAReplicaOfTheStoreIsRefused() {
+    Node coordinator = start("coordinator", Role.COORDINATOR, "secret");
+    coordinator.cluster.joined().join();
+    ObjectStore own = new InMemoryStore();
+    // It reads all that the keeper writes, and keeps its own writes to itself.
+    ObjectStore replica =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                method.invoke(method.getName().matches("put.*|create|delete|swap") ? own : store, arguments));
+
+    assertThatThrownBy(start("worker", Role.WORKER, "secret", replica).cluster.joined()::join)
+        .hasMessageContaining("does not see what this node writes");
+    assertThat(coordinator.names()).containsExactly("coordinator");
+    assertThat(own.list("")).isEmpty();
+  }
+
+  @Test
   void aSecondLiveNodeOfOneNameIsRefused() {
     Node coordinator = start("coordinator", Role.COORDINATOR, "secret");
     Node first = start("worker", Role.WORKER, "secret");
@@ -140,6 +159,10 @@ class ControlPlaneTest {
   }
 
   private Node start(String name, Role role, String secret) {
+    return start(name, role, secret, store);
+  }
+
+  private Node start(String name, Role role, String secret, ObjectStore store) {
     var rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, secret));
     var self = new Member(rpc.self(), role, Member.State.ACTIVE, 0, 0);
     var cluster = new ControlPlane(rpc, store, new Catalog(store), self, () -> new Load(1, 2, 3));

@@ -230,7 +230,7 @@ final class Follower implements KeeperSearch.Listener {
         self,
         load.get(),
         search.hearsKeeper() && search.seesKeepersStore(),
-        search.hearsKeeper() && !search.seesKeepersStore(),
+        search.hearsKeeper() && !search.readsKeepersStore(),
         search.replaced(),
         new Message.Echo(lastAnswered, keeper.equals(stampedBy) ? stamp : NEVER),
         known.view().version(),

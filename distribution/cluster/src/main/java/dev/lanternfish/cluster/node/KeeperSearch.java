@@ -63,6 +63,7 @@ final class KeeperSearch {
   private boolean stuck;
   private boolean reading;
   private boolean failing;
+  private long nextWriteAt;
 
   KeeperSearch(
       Environment environment, Member self, LedgerLog log, Keeper office, Listener listener) {
@@ -85,6 +86,10 @@ final class KeeperSearch {
   /** Whether a keeper has answered lately. */
   boolean hearsKeeper() {
     return environment.now() - heardAt < TAKEOVER + 2 * HEARTBEAT;
+  }
+
+  boolean readsKeepersStore() {
+    return proof.readsAreProved();
   }
 
   boolean seesKeepersStore() {
@@ -128,6 +133,7 @@ final class KeeperSearch {
       proof.wrote();
       learn(self.peer(), own.getAsLong());
     }
+    proveWrites();
     if (reading || own.isPresent() || !hasReasonToRead(now) || now - readAt < period()) {
       return;
     }
@@ -146,11 +152,36 @@ final class KeeperSearch {
             });
   }
 
+  /** Only after the reads, so that nothing is written to a mere copy. */
+  private void proveWrites() {
+    if (!proof.readsAreProved() || proof.isProved() || environment.now() < nextWriteAt || !(keeper instanceof Peer asked)) {
+      return;
+    }
+    nextWriteAt = Long.MAX_VALUE;
+    environment
+        .writesReach(asked)
+        .whenComplete(
+            (seen, failure) -> {
+              if (failure != null) {
+                nextWriteAt = environment.now() + IDLE_PERIOD;
+                LOG.warn("Cannot show the keeper a write to the store: {}", SqlException.from(failure).getMessage());
+              } else if (seen) {
+                proof.keeperSawWrite();
+              } else {
+                listener.onCannotJoin(
+                    new SqlException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot join the cluster: its keeper, %s, does not see what this node writes,".formatted(asked)
+                            + " so this node's store may be a replica"));
+              }
+            });
+  }
+
   /** To prove the store, it waits until the keeper tells of a ledger that it has not yet read. */
   private boolean hasReasonToRead(long now) {
     return now - heardAt >= SILENT
         || (stuck && isCoordinator())
-        || (!proof.isProved() && newestLedger > lastRead);
+        || (!proof.readsAreProved() && newestLedger > lastRead);
   }
 
   /** Each read probes the next ledger's key, so a crowd of them can starve its write. */
@@ -186,6 +217,7 @@ final class KeeperSearch {
                       .formatted(keeper)
                   + " which may be a copy"));
     }
+    proveWrites();
     newest.ifPresent(this::lookForEarlierLife);
     // A store that shows less than is known to be in it has lost its way, and is not written to.
     boolean current = lastRead == newestLedger;

@@ -1,5 +1,8 @@
 package dev.lanternfish.cluster.node;
 
+import java.security.SecureRandom;
+import dev.lanternfish.store.ObjectStore;
+import java.util.HexFormat;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -41,7 +44,11 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
   private static final Method<Boolean, Loads> LOADS =
       new Method<>("cluster.loads", Boolean.class, Loads.class, Duration.ofSeconds(2));
 
+  private static final Method<Long, Boolean> SEES_MARK =
+      new Method<>("cluster.seesMark", Long.class, Boolean.class, Duration.ofSeconds(10));
+
   private final RpcServer rpc;
+  private final ObjectStore store;
   private final EventLoop thread;
   private final long origin = System.nanoTime();
 
@@ -52,14 +59,16 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
 
   private volatile boolean closed;
 
-  public NetworkEnvironment(RpcServer rpc) {
+  public NetworkEnvironment(RpcServer rpc, ObjectStore store) {
     this.rpc = rpc;
+    this.store = store;
     this.thread = rpc.controlThread();
   }
 
   /** Starts to hand the node its ticks and messages. */
   public void drive(ControlNode node) {
     rpc.handle(LOADS, (_, _) -> supplyAsync(() -> new Loads(node.reportedLoads()), thread));
+    rpc.handle(SEES_MARK, (_, nonce) -> background(() -> store.stat(markKey(nonce)).isPresent()));
     rpc.receive(
         Topic.CONTROL,
         new Rpc.Receiver() {
@@ -120,6 +129,24 @@ public final class NetworkEnvironment implements Environment, AutoCloseable {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+    long nonce = new SecureRandom().nextLong();
+    return background(
+        () -> {
+          store.put(markKey(nonce), new byte[0]);
+          try {
+            return rpc.call(keeper, SEES_MARK, nonce).join();
+          } finally {
+            store.delete(markKey(nonce));
+          }
+        });
+  }
+
+  private static String markKey(long nonce) {
+    return "keeper/joining-" + HexFormat.of().toHexDigits(nonce);
   }
 
   @Override

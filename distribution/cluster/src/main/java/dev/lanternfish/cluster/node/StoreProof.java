@@ -9,32 +9,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node's store is the keeper's. A copy names the same keeper, and the secret is the
- * same too, but it never gets the keeper's next ledger.
+ * same too, but it never gets the keeper's next ledger. A replica does, but keeps this node's writes to itself.
  */
 final class StoreProof {
   private static final long PATIENCE = 10 * SECOND;
 
   private long firstSeen = -1;
   private long behindSince = Long.MAX_VALUE;
-  private boolean proved;
+  private boolean readsProved;
+  private boolean writesProved;
 
   boolean isProved() {
-    return proved;
+    return readsProved && writesProved;
+  }
+
+  boolean readsAreProved() {
+    return readsProved;
+  }
+
+  void keeperSawWrite() {
+    writesProved = true;
   }
 
   /** This node has itself won a ledger. */
   void wrote() {
-    proved = true;
+    readsProved = true;
+    writesProved = true;
   }
 
   void read(Optional<Ledger> newest, @Nullable Peer keeper, long knownLedger, long now) {
     long number = newest.map(Ledger::number).orElse(0L);
     firstSeen = firstSeen < 0 ? number : firstSeen;
-    proved |= number > firstSeen && newest.orElseThrow().keeper().equals(keeper);
+    readsProved |= number > firstSeen && newest.orElseThrow().keeper().equals(keeper);
     behindSince = number < knownLedger ? Math.min(behindSince, now) : Long.MAX_VALUE;
   }
 
   boolean isRefuted(long now) {
-    return !proved && behindSince <= now - PATIENCE;
+    return !readsProved && behindSince <= now - PATIENCE;
   }
 }

@@ -23,6 +23,12 @@ public interface Environment {
   /** Whether the peer's address is one of this machine's, and nothing listens there. Blocks. */
   boolean isVacant(Peer peer);
 
+  /**
+   * Whether the keeper sees what this node writes to its store. The future completes on the control
+   * thread, and fails if either cannot tell.
+   */
+  CompletableFuture<Boolean> writesReach(Peer keeper);
+
   /** Asks the keeper for the members' loads. Empty if it does not answer. Any thread may ask. */
   CompletableFuture<Map<String, Load>> loads(Peer keeper);
 }

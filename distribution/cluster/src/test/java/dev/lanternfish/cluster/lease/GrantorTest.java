@@ -59,6 +59,11 @@ class GrantorTest implements Environment {
   }
 
   @Override
+  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public boolean isVacant(Peer peer) {
     return false;
   }

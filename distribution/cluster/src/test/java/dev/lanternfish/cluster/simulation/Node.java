@@ -132,6 +132,11 @@ final class Node implements Environment {
   }
 
   @Override
+  public CompletableFuture<Boolean> writesReach(Peer keeper) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public boolean isVacant(Peer peer) {
     return peer.host().equals(member.peer().host()) && peer.port() != member.peer().port();
   }
