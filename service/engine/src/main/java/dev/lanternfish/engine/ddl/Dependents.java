@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Dependency;
@@ -45,17 +46,24 @@ final class Dependents {
 
   /** The views whose own queries hold {@code model => 'name'}. */
   static List<RelationEntry> ofModel(Draft catalog, String model) {
-    Pattern argument =
-        Pattern.compile(
-            "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'"
-                + Pattern.quote(model.replace("'", "''"))
-                + "'(?!')");
+    Pattern argument = argumentNaming(model);
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(
             entry ->
                 entry.query().orElse(null) instanceof RelationEntry.View view
                     && argument.matcher(view.sql()).find())
         .toList();
+  }
+
+  static List<String> modelsNamedIn(Draft catalog, RelationEntry.View view) {
+    return catalog.list(Keyspace.MODELS).stream().map(ModelEntry::name).filter(model -> argumentNaming(model).matcher(view.sql()).find()).toList();
+  }
+
+  private static Pattern argumentNaming(String model) {
+    return Pattern.compile(
+            "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'"
+                + Pattern.quote(model.replace("'", "''"))
+                + "'(?!')");
   }
 
   static void requireNone(List<RelationEntry> views, SqlState state, String action) {

@@ -52,10 +52,21 @@ final class FunctionCommands {
         query, function.parameters(), function.result(), function.strict());
   }
 
-  /** Every call that was valid stays so. */
   private void replace(RelationEntry old, RelationEntry.Routine function) {
     RelationCommands.requireKind(old, RelationKind.FUNCTION);
-    RelationEntry.Routine before = old.routine().orElseThrow();
+    scope.changeRelation(old, entry -> {
+      requireCallsStayValid(entry.routine().orElseThrow(), function);
+      return entry.withBody(function);
+    });
+    scope.change(
+        catalog -> {
+          if (Dependents.isCircular(catalog, old)) {
+            throw SqlException.unsupported("a function that calls itself");
+          }
+        });
+  }
+
+  private static void requireCallsStayValid(RelationEntry.Routine before, RelationEntry.Routine function) {
     refuseIf(!before.result().equals(function.result()), "change return type of existing function");
     Streams.forEachPair(
         before.parameters().stream(),
@@ -67,13 +78,6 @@ final class FunctionCommands {
           refuseIf(
               was.defaultSql() != null && is.defaultSql() == null,
               "remove parameter defaults from existing function");
-        });
-    scope.changeRelation(old, entry -> entry.withBody(function));
-    scope.change(
-        catalog -> {
-          if (Dependents.isCircular(catalog, old)) {
-            throw SqlException.unsupported("a function that calls itself");
-          }
         });
   }
 

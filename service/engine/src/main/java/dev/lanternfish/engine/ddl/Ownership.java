@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import java.util.List;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Draft;
@@ -35,17 +36,15 @@ final class Ownership {
 
   /** Drops the role's relations and schemas, and revokes what it was granted. */
   void drop(String role, boolean cascade) {
-    Draft seen = scope.catalog();
-    seen.require(Keyspace.ROLES, role);
-    new RelationCommands(scope)
-        .drop(
-            seen.list(Keyspace.RELATIONS).stream()
+    scope.catalog().require(Keyspace.ROLES, role);
+    String what = "what " + role + " owns";
+    List<RelationEntry> relations = Premises.choose(scope.transaction(), what, catalog -> catalog.list(Keyspace.RELATIONS).stream()
                 .filter(relation -> relation.access().owner().equals(role))
-                .toList(),
-            cascade);
-    seen.list(Keyspace.SCHEMAS).stream()
-        .filter(schema -> schema.access().owner().equals(role))
-        .forEach(schema -> new SchemaCommands(scope).dropSchema(schema.name(), cascade));
+                .toList());
+    List<String> schemas = Premises.rely(scope.transaction(), what, catalog -> catalog.list(Keyspace.SCHEMAS).stream()
+        .filter(schema -> schema.access().owner().equals(role)).map(SchemaEntry::name).toList());
+    new RelationCommands(scope).drop(relations, cascade);
+    schemas.forEach(schema -> new SchemaCommands(scope).dropSchema(schema, cascade));
     scope.change(
         catalog -> {
           changeAll(catalog, access -> access.revoke(role, access.of(role)));

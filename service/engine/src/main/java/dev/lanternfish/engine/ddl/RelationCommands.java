@@ -233,7 +233,8 @@ public final class RelationCommands {
       Work work, List<RelationEntry> relations, boolean cascade) {
     Set<RelationEntry> all = new LinkedHashSet<>(relations);
     if (cascade) {
-      relations.forEach(relation -> all.addAll(Dependents.of(work.catalog(), relation)));
+      all.addAll(Premises.choose(work, "the views that the drop cascades to",
+          catalog -> relations.stream().flatMap(relation -> Dependents.of(catalog, relation).stream()).toList()));
     }
     work.change(
         catalog -> {
@@ -268,6 +269,9 @@ public final class RelationCommands {
         && StatementCatalog.columns(scope, relation).stream()
             .noneMatch(c -> c.name().equals(column))) {
       throw TableAlterations.missingColumn(column, relation.name());
+    }
+    if (!column.isEmpty() && relation.body() instanceof RelationEntry.Stored) {
+      scope.transaction().changeTables().relyOnColumns(relation.tableName());
     }
     scope.changeRelation(relation, entry -> entry.withComment(column, comment.text()));
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -43,9 +44,16 @@ public final class ViewCommands {
   void relyOn(RelationEntry.View view) {
     List<RelationEntry> used = view.reads(scope.catalog());
     scope.change(latest -> used.forEach(latest::latest));
+    used.stream().filter(relation -> relation.body() instanceof RelationEntry.View).forEach(this::relyOnColumns);
+    Premises.rely(scope.transaction(), "the models that the query names", catalog -> Dependents.modelsNamedIn(catalog, view));
     used.stream()
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
         .forEach(table -> scope.transaction().changeTables().relyOnColumns(table.tableName()));
+  }
+
+  @CanIgnoreReturnValue
+  private List<Column> relyOnColumns(RelationEntry view) {
+    return Premises.rely(scope.transaction(), "the columns of view " + view.name(), catalog -> ((RelationEntry.View) catalog.latest(view).body()).columns());
   }
 
   void create(SchemaStatement.CreateView create) {
@@ -65,7 +73,7 @@ public final class ViewCommands {
   private void replace(RelationEntry old, RelationEntry.View view) {
     RelationCommands.requireKind(old, RelationKind.VIEW);
 
-    List<Column> kept = ((RelationEntry.View) old.body()).columns();
+    List<Column> kept = relyOnColumns(old);
     if (Collections.indexOfSubList(view.columns(), kept) != 0) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION, "cannot drop, rename or change the columns of a view");
