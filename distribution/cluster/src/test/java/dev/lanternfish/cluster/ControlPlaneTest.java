@@ -1,10 +1,10 @@
 package dev.lanternfish.cluster;
 
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.StatementLeases.End;
 import dev.lanternfish.core.Json;
@@ -132,7 +132,8 @@ class ControlPlaneTest {
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) ->
-                method.invoke(method.getName().matches("put.*|create|delete|swap") ? own : store, arguments));
+                method.invoke(
+                    method.getName().matches("put.*|create|delete|swap") ? own : store, arguments));
 
     assertThatThrownBy(start("worker", Role.WORKER, "secret", replica).cluster.joined()::join)
         .hasMessageContaining("does not see what this node writes");

@@ -1,8 +1,9 @@
 package dev.lanternfish.core;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /** A failure of the node's own disk, so the same work may succeed on another node. */
 public final class ScratchException extends SqlException {
   private ScratchException(SqlState state, String message, @Nullable IOException cause) {
@@ -18,7 +19,8 @@ public final class ScratchException extends SqlException {
   static ScratchException damaged(Path directory) {
     return new ScratchException(
         SqlState.DATA_CORRUPTED,
-        "a scratch file in %s does not match its checksum: the node's disk is faulty".formatted(directory),
+        "a scratch file in %s does not match its checksum: the node's disk is faulty"
+            .formatted(directory),
         null);
   }
 }

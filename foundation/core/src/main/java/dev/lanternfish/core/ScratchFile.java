@@ -1,26 +1,27 @@
 package dev.lanternfish.core;
 
-import io.airlift.slice.Slices;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
-import com.google.common.primitives.Ints;
-import java.util.zip.CRC32C;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * A file on the node's own disk that only grows. It has no name once it is open, so a crash leaves
- * nothing behind. Each value is followed by its checksum. One thread at a time appends, and any may read.
+ * nothing behind. Each value is followed by its checksum. One thread at a time appends, and any may
+ * read.
  */
 public final class ScratchFile implements AutoCloseable {
   /** The JDK copies each heap buffer through a native one of the same size, and keeps that. */
@@ -79,7 +80,9 @@ public final class ScratchFile implements AutoCloseable {
     return value;
   }
 
-  /** It covers the offset too, or a sound value in the wrong place would pass, and so would zeros. */
+  /**
+   * It covers the offset too, or a sound value in the wrong place would pass, and so would zeros.
+   */
   private static byte[] checksum(long offset, Slice value) {
     var crc = new CRC32C();
     crc.update(Longs.toByteArray(offset));

@@ -1,7 +1,6 @@
 package dev.lanternfish.core;
 
 import com.google.common.base.Throwables;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A failure as a client sees it: a SQLSTATE and a message that names the cause. */

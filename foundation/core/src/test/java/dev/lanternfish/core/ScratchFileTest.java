@@ -1,19 +1,21 @@
 package dev.lanternfish.core;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.airlift.slice.Slices;
-import org.junit.jupiter.api.io.TempDir;
-import static java.util.Objects.requireNonNull;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.airlift.slice.Slices;
 import java.io.File;
+import java.io.IOException;
 import java.io.RandomAccessFile;
-import org.junit.jupiter.api.condition.OS;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The files have no name, so the test damages them through Linux's list of open files. */
 @EnabledOnOs(OS.LINUX)
 class ScratchFileTest {
@@ -27,8 +29,7 @@ class ScratchFileTest {
         flipBit(position);
         assertThatThrownBy(entry::read)
             .isInstanceOfSatisfying(
-                SqlException.class,
-                e -> assertThat(e.state()).isEqualTo(SqlState.DATA_CORRUPTED));
+                SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DATA_CORRUPTED));
         flipBit(position);
         assertThat(entry.read()).asString(UTF_8).isEqualTo("the text of a waiting call");
       }

@@ -1,9 +1,5 @@
 package dev.lanternfish.net;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +10,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -290,10 +290,12 @@ class RpcServerTest {
     RpcServer server = node("server", "secret", tls);
     List<Integer> received = new CopyOnWriteArrayList<>();
     var farEnd = new CompletableFuture<Link>();
-    server.receive(NUMBERS, (link, message) -> {
-      received.add(message.readableBytes());
-      farEnd.complete(link);
-    });
+    server.receive(
+        NUMBERS,
+        (link, message) -> {
+          received.add(message.readableBytes());
+          farEnd.complete(link);
+        });
     Link link = asker.link(server.self(), NUMBERS);
     link.send(Unpooled.wrappedBuffer(new byte[1]));
     CompletableFuture<SqlException> closed = farEnd.join().closed();

@@ -154,7 +154,10 @@ final class KeeperSearch {
 
   /** Only after the reads, so that nothing is written to a mere copy. */
   private void proveWrites() {
-    if (!proof.readsAreProved() || proof.isProved() || environment.now() < nextWriteAt || !(keeper instanceof Peer asked)) {
+    if (!proof.readsAreProved()
+        || proof.isProved()
+        || environment.now() < nextWriteAt
+        || !(keeper instanceof Peer asked)) {
       return;
     }
     nextWriteAt = Long.MAX_VALUE;
@@ -164,14 +167,17 @@ final class KeeperSearch {
             (seen, failure) -> {
               if (failure != null) {
                 nextWriteAt = environment.now() + IDLE_PERIOD;
-                LOG.warn("Cannot show the keeper a write to the store: {}", SqlException.from(failure).getMessage());
+                LOG.warn(
+                    "Cannot show the keeper a write to the store: {}",
+                    SqlException.from(failure).getMessage());
               } else if (seen) {
                 proof.keeperSawWrite();
               } else {
                 listener.onCannotJoin(
                     new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "cannot join the cluster: its keeper, %s, does not see what this node writes,".formatted(asked)
+                        "cannot join the cluster: its keeper, %s, does not see what this node writes,"
+                                .formatted(asked)
                             + " so this node's store may be a replica"));
               }
             });

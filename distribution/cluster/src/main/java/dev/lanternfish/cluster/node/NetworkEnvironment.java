@@ -1,8 +1,5 @@
 package dev.lanternfish.cluster.node;
 
-import java.security.SecureRandom;
-import dev.lanternfish.store.ObjectStore;
-import java.util.HexFormat;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,6 +14,7 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Topic;
+import dev.lanternfish.store.ObjectStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,7 +22,9 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node's store is the keeper's. A copy names the same keeper, and the secret is the
- * same too, but it never gets the keeper's next ledger. A replica does, but keeps this node's writes to itself.
+ * same too, but it never gets the keeper's next ledger. A replica does, but keeps this node's
+ * writes to itself.
  */
 final class StoreProof {
   private static final long PATIENCE = 10 * SECOND;

@@ -1,8 +1,8 @@
 package dev.lanternfish.scheduler.exchange;
 
-import io.airlift.slice.Slices;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
@@ -31,7 +31,11 @@ enum Message {
   void send(Link link, long outlet, long inlet, long pagesBefore, Slice page) {
     try {
       ByteBuf header =
-          Unpooled.buffer(HEADER_BYTES).writeByte(ordinal()).writeLong(outlet).writeLong(inlet).writeLong(pagesBefore);
+          Unpooled.buffer(HEADER_BYTES)
+              .writeByte(ordinal())
+              .writeLong(outlet)
+              .writeLong(inlet)
+              .writeLong(pagesBefore);
       link.send(Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(page.toByteBuffer())));
     } catch (RuntimeException | Error e) {
       link.close();

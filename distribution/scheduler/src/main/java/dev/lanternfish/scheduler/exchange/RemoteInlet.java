@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.exchange;
 
-import io.airlift.slice.Slices;
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
 
 import dev.lanternfish.exec.Signal;
@@ -11,6 +10,7 @@ import dev.lanternfish.net.Link;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package dev.lanternfish.scheduler.exchange;
 
-import dev.lanternfish.net.PeerLostException;
-import java.util.HashMap;
-import java.util.Map;
 import static dev.lanternfish.exec.Operator.NOT_BLOCKED;
 
 import dev.lanternfish.core.SqlException;
@@ -11,14 +8,15 @@ import dev.lanternfish.exec.exchange.Outlet;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Link;
+import dev.lanternfish.net.PeerLostException;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.trino.spi.Page;
 import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +31,7 @@ public final class RemoteOutlet implements Outlet {
   private final Reservation memory;
   private final Runnable unregister;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
   /** The number of pages that each unfinished stream has brought. */
   private final Map<Sender, Long> open = new HashMap<>();
 

@@ -6,7 +6,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.store.StoreException;
-import java.io.IOException;
 
 /**
  * Why an assignment failed.

@@ -8,6 +8,7 @@ import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Failure;
@@ -40,7 +41,7 @@ final class Attempt implements Placement.Splits {
 
   final PageQueue result;
 
-  /** Completes only if it fails before it is stopped. */
+  /** Completes only if it fails before it is stopped, or loses the counts of its calls. */
   final CompletableFuture<Failure> failure = new CompletableFuture<>();
 
   private final Statement statement;
@@ -291,6 +292,22 @@ final class Attempt implements Placement.Splits {
   CompletableFuture<Void> lastReports() {
     return CompletableFuture.allOf(
         placements.stream().map(Placement::ended).toArray(CompletableFuture[]::new));
+  }
+
+  /** Completes once each node that made calls has sent its last report, or fails the attempt. */
+  CompletableFuture<Void> lastCountsOfCalls() {
+    return CompletableFuture.allOf(
+        placements.stream()
+            .filter(
+                each -> each.tasks.stream().anyMatch(task -> task.fragment().has(ModelCall.class)))
+            .map(each -> each.ended().thenAccept(this::requireCounts))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private void requireCounts(Report last) {
+    if (last.tasks().isEmpty()) {
+      failure.complete(requireNonNull(last.failure()));
+    }
   }
 
   List<Report> reports() {

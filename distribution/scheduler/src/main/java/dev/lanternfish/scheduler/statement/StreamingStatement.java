@@ -79,6 +79,8 @@ final class StreamingStatement implements Execution {
         Attempt current = attempt == null ? admit() : attempt;
         CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled).join();
         Page page = current.result.poll();
+        // A cancel empties the result, so it is looked for only after this.
+        boolean drained = page == null && current.result.isDrained();
         statement.checkCancelled();
         if (failures.isSet()) {
           failures.checkSoFar(statement, tally());
@@ -91,9 +93,7 @@ final class StreamingStatement implements Execution {
           return page;
         } else if (page != null) {
           files.add(page);
-        } else if (current.result.isDrained()) {
-          current.stop();
-          current.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS).join();
+        } else if (drained && hasLastCounts(current)) {
           failures.checkAtEnd(tally());
           finished = true;
           close();
@@ -105,6 +105,22 @@ final class StreamingStatement implements Execution {
       cancel(SqlException.from(e));
       throw e;
     }
+  }
+
+  /**
+   * Stops an attempt whose result is whole, and waits for its last reports. Those that count NULL
+   * answers are part of the result, so losing one fails the attempt.
+   */
+  private boolean hasLastCounts(Attempt whole) {
+    whole.stop();
+    CompletableFuture<?> figures =
+        whole.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS);
+    if (statement.context.models().failuresBecomeNull()) {
+      CompletableFuture.anyOf(whole.lastCountsOfCalls(), cancelled).join();
+      statement.checkCancelled();
+    }
+    figures.join();
+    return !whole.failure.isDone();
   }
 
   /** An attempt that has started or has failed. */

@@ -1,28 +1,30 @@
 package dev.lanternfish.scheduler.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.type.SqlType;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import dev.lanternfish.scheduler.protocol.TaskSpec;
-import org.junit.jupiter.api.Timeout;
-import dev.lanternfish.net.Transport;
-import org.junit.jupiter.api.AutoClose;
-import java.time.Duration;
 import dev.lanternfish.core.type.Values;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Objects;
-import org.junit.jupiter.api.AfterEach;
-import dev.lanternfish.net.Rpc;
+import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.PeerLostException;
-import dev.lanternfish.exec.memory.TaskMemory;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import dev.lanternfish.exec.memory.MemoryPool;
+import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.RpcServer;
-import com.google.common.reflect.Reflection;
+import dev.lanternfish.net.Transport;
+import dev.lanternfish.scheduler.protocol.TaskSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** One stream between two nodes on real sockets, whose messages a test can drop. */
 @Timeout(60)
 class ExchangesTest {
@@ -72,10 +74,13 @@ class ExchangesTest {
 
   /** Pages are numbered from 1, after the message that opens the stream. */
   private RemoteInlet sendThreePages(int lost) {
-    Rpc lossy = Reflection.newProxy(Rpc.class, (_, method, arguments) -> {
-  Object result = method.invoke(sending, arguments);
-  return result instanceof Link link ? dropping(link, lost) : result;
-});
+    Rpc lossy =
+        Reflection.newProxy(
+            Rpc.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(sending, arguments);
+              return result instanceof Link link ? dropping(link, lost) : result;
+            });
     RemoteInlet inlet =
         new Exchanges(lossy)
             .createInlet(new TaskSpec.Target(reading.self(), 1, 1 << 20, 0), 1, memory.reserve());

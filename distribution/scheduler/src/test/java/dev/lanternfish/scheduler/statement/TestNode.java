@@ -1,8 +1,10 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.fakecluster.FakeCluster;
+import dev.lanternfish.net.Rpc;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.scheduler.task.NodeServices;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** A node on a real socket, with a way to the shared store that a test can hold up or break. */
 final class TestNode implements AutoCloseable {
@@ -26,6 +29,16 @@ final class TestNode implements AutoCloseable {
   private final Transport transport = new Transport("test", 1);
 
   TestNode(String name, Member.Role role, FakeCluster cluster, ObjectStore shared) {
+    this(name, role, cluster, shared, null, rpc -> rpc);
+  }
+
+  TestNode(
+      String name,
+      Member.Role role,
+      FakeCluster cluster,
+      ObjectStore shared,
+      ModelCalls calls,
+      UnaryOperator<Rpc> faults) {
     rpc =
         RpcServer.start(
             transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "a secret for this test"));
@@ -34,7 +47,12 @@ final class TestNode implements AutoCloseable {
     host =
         new TaskHost(
             new NodeServices(
-                rpc, cluster.seenBy(member), storage, null, memory, Path.of("target/spill")));
+                faults.apply(rpc),
+                cluster.seenBy(member),
+                storage,
+                calls,
+                memory,
+                Path.of("target/spill")));
     cluster.join(member);
   }
 

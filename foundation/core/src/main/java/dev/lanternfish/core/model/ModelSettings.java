@@ -22,6 +22,11 @@ public record ModelSettings(
     this(errorPolicy, cache, hedging, subBatch, budget, 0, false);
   }
 
+  /** Whether a row whose call fails gets NULL, and is counted, rather than fail the statement. */
+  public boolean failuresBecomeNull() {
+    return errorPolicy == ErrorPolicy.NULL || cache == Cache.ONLY;
+  }
+
   /** The use of the answers that earlier statements stored. */
   public enum Cache {
     ON,

@@ -281,8 +281,7 @@ final class CallOperator implements Operator {
       if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
         continue;
       }
-      if (settings.errorPolicy() == ModelSettings.ErrorPolicy.NULL
-          || settings.cache() == ModelSettings.Cache.ONLY) {
+      if (settings.failuresBecomeNull()) {
         counters.failed(failure.reason());
         continue;
       }

@@ -1,11 +1,11 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Dependency;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.ModelEntry;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
@@ -56,14 +56,15 @@ final class Dependents {
   }
 
   static List<String> modelsNamedIn(Draft catalog, RelationEntry.View view) {
-    return catalog.list(Keyspace.MODELS).stream().map(ModelEntry::name).filter(model -> argumentNaming(model).matcher(view.sql()).find()).toList();
+    return catalog.list(Keyspace.MODELS).stream()
+        .map(ModelEntry::name)
+        .filter(model -> argumentNaming(model).matcher(view.sql()).find())
+        .toList();
   }
 
   private static Pattern argumentNaming(String model) {
     return Pattern.compile(
-            "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'"
-                + Pattern.quote(model.replace("'", "''"))
-                + "'(?!')");
+        "(?i:\\bmodel)\"?\\s*(=>|:=)\\s*'" + Pattern.quote(model.replace("'", "''")) + "'(?!')");
   }
 
   static void requireNone(List<RelationEntry> views, SqlState state, String action) {

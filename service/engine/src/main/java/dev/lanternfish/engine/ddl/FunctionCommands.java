@@ -54,10 +54,12 @@ final class FunctionCommands {
 
   private void replace(RelationEntry old, RelationEntry.Routine function) {
     RelationCommands.requireKind(old, RelationKind.FUNCTION);
-    scope.changeRelation(old, entry -> {
-      requireCallsStayValid(entry.routine().orElseThrow(), function);
-      return entry.withBody(function);
-    });
+    scope.changeRelation(
+        old,
+        entry -> {
+          requireCallsStayValid(entry.routine().orElseThrow(), function);
+          return entry.withBody(function);
+        });
     scope.change(
         catalog -> {
           if (Dependents.isCircular(catalog, old)) {
@@ -66,7 +68,8 @@ final class FunctionCommands {
         });
   }
 
-  private static void requireCallsStayValid(RelationEntry.Routine before, RelationEntry.Routine function) {
+  private static void requireCallsStayValid(
+      RelationEntry.Routine before, RelationEntry.Routine function) {
     refuseIf(!before.result().equals(function.result()), "change return type of existing function");
     Streams.forEachPair(
         before.parameters().stream(),

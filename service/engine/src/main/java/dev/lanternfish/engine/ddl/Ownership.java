@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import java.util.List;
 import dev.lanternfish.engine.catalog.Access;
 import dev.lanternfish.engine.catalog.DefaultPrivileges;
 import dev.lanternfish.engine.catalog.Draft;
@@ -11,6 +10,7 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.query.Scope;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -38,11 +38,23 @@ final class Ownership {
   void drop(String role, boolean cascade) {
     scope.catalog().require(Keyspace.ROLES, role);
     String what = "what " + role + " owns";
-    List<RelationEntry> relations = Premises.choose(scope.transaction(), what, catalog -> catalog.list(Keyspace.RELATIONS).stream()
-                .filter(relation -> relation.access().owner().equals(role))
-                .toList());
-    List<String> schemas = Premises.rely(scope.transaction(), what, catalog -> catalog.list(Keyspace.SCHEMAS).stream()
-        .filter(schema -> schema.access().owner().equals(role)).map(SchemaEntry::name).toList());
+    List<RelationEntry> relations =
+        Premises.choose(
+            scope.transaction(),
+            what,
+            catalog ->
+                catalog.list(Keyspace.RELATIONS).stream()
+                    .filter(relation -> relation.access().owner().equals(role))
+                    .toList());
+    List<String> schemas =
+        Premises.rely(
+            scope.transaction(),
+            what,
+            catalog ->
+                catalog.list(Keyspace.SCHEMAS).stream()
+                    .filter(schema -> schema.access().owner().equals(role))
+                    .map(SchemaEntry::name)
+                    .toList());
     new RelationCommands(scope).drop(relations, cascade);
     schemas.forEach(schema -> new SchemaCommands(scope).dropSchema(schema, cascade));
     scope.change(

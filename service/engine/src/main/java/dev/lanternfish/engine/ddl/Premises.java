@@ -1,13 +1,14 @@
 package dev.lanternfish.engine.ddl;
 
-import java.util.function.Function;
-import java.util.List;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.tables.ConflictException;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import dev.lanternfish.engine.catalog.Draft;
+
 /**
  * A command decides on its snapshot, and may commit much later. What it decided by is read again on
  * each newer catalog, and a difference is a conflict.
@@ -31,8 +32,13 @@ final class Premises {
   }
 
   /** Chooses relations, and relies on only which ones they are. */
-  static List<RelationEntry> choose(Work work, String what, Function<Draft, List<RelationEntry>> choice) {
-    rely(work, what, choice.andThen(chosen -> chosen.stream().map(RelationEntry::oid).collect(Collectors.toSet())));
+  static List<RelationEntry> choose(
+      Work work, String what, Function<Draft, List<RelationEntry>> choice) {
+    rely(
+        work,
+        what,
+        choice.andThen(
+            chosen -> chosen.stream().map(RelationEntry::oid).collect(Collectors.toSet())));
     return choice.apply(work.catalog());
   }
 }

@@ -233,8 +233,14 @@ public final class RelationCommands {
       Work work, List<RelationEntry> relations, boolean cascade) {
     Set<RelationEntry> all = new LinkedHashSet<>(relations);
     if (cascade) {
-      all.addAll(Premises.choose(work, "the views that the drop cascades to",
-          catalog -> relations.stream().flatMap(relation -> Dependents.of(catalog, relation).stream()).toList()));
+      all.addAll(
+          Premises.choose(
+              work,
+              "the views that the drop cascades to",
+              catalog ->
+                  relations.stream()
+                      .flatMap(relation -> Dependents.of(catalog, relation).stream())
+                      .toList()));
     }
     work.change(
         catalog -> {

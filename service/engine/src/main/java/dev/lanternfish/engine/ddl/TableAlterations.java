@@ -159,7 +159,11 @@ public final class TableAlterations {
     scope.transaction().changeTables().dropColumn(relation.tableName(), name);
     if (drop.cascade()) {
       new RelationCommands(scope)
-          .cascadeTo(Premises.choose(scope.transaction(), "the views that use column " + name, catalog -> Dependents.ofColumn(catalog, relation, position)));
+          .cascadeTo(
+              Premises.choose(
+                  scope.transaction(),
+                  "the views that use column " + name,
+                  catalog -> Dependents.ofColumn(catalog, relation, position)));
     }
     requireUnused(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop column " + name);
     scope.change(catalog -> Dependents.update(catalog, relation, on -> on.withDropped(position)));

@@ -44,8 +44,13 @@ public final class ViewCommands {
   void relyOn(RelationEntry.View view) {
     List<RelationEntry> used = view.reads(scope.catalog());
     scope.change(latest -> used.forEach(latest::latest));
-    used.stream().filter(relation -> relation.body() instanceof RelationEntry.View).forEach(this::relyOnColumns);
-    Premises.rely(scope.transaction(), "the models that the query names", catalog -> Dependents.modelsNamedIn(catalog, view));
+    used.stream()
+        .filter(relation -> relation.body() instanceof RelationEntry.View)
+        .forEach(this::relyOnColumns);
+    Premises.rely(
+        scope.transaction(),
+        "the models that the query names",
+        catalog -> Dependents.modelsNamedIn(catalog, view));
     used.stream()
         .filter(relation -> relation.body() instanceof RelationEntry.Stored)
         .forEach(table -> scope.transaction().changeTables().relyOnColumns(table.tableName()));
@@ -53,7 +58,10 @@ public final class ViewCommands {
 
   @CanIgnoreReturnValue
   private List<Column> relyOnColumns(RelationEntry view) {
-    return Premises.rely(scope.transaction(), "the columns of view " + view.name(), catalog -> ((RelationEntry.View) catalog.latest(view).body()).columns());
+    return Premises.rely(
+        scope.transaction(),
+        "the columns of view " + view.name(),
+        catalog -> ((RelationEntry.View) catalog.latest(view).body()).columns());
   }
 
   void create(SchemaStatement.CreateView create) {

@@ -1,14 +1,16 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.AutoClose;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** A definition commits only if what it was made from still holds. */
 @Timeout(120)
 class DefinitionRacesTest {
@@ -41,8 +43,8 @@ class DefinitionRacesTest {
           CREATE VIEW w AS TABLE v | DROP TABLE t CASCADE | CREATE OR REPLACE VIEW w AS SELECT id FROM other | TABLE w
           CREATE SCHEMA theirs; CREATE TABLE theirs.t (id int); CREATE VIEW w AS TABLE theirs.t | DROP SCHEMA theirs CASCADE | CREATE OR REPLACE VIEW w AS SELECT id FROM other | TABLE w
           """)
-  void aDropSparesWhatWasMovedOutOfItsReach(
-      String before, String drop, String move, String spared) throws Exception {
+  void aDropSparesWhatWasMovedOutOfItsReach(String before, String drop, String move, String spared)
+      throws Exception {
     quick.run(before);
     assertConflict(drop, move);
     assertThat(quick.number(spared)).isEqualTo(2);
