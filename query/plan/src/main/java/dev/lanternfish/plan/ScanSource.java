@@ -1,9 +1,11 @@
 package dev.lanternfish.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.lanternfish.core.type.Column;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Where a {@link Scan} gets its rows. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
@@ -35,8 +37,22 @@ public sealed interface ScanSource {
    */
   record Coordinator(String name, List<Column> columns) implements ScanSource {}
 
-  /** {@code version} tells apart the files that a name has stood for. */
-  record File(String uri, long bytes, long version) {}
+  /**
+   * The last two tell apart the files that a name has stood for. A table's files never change, and
+   * have 0 and null.
+   *
+   * @param version the time of writing, in microseconds
+   * @param tag the store's, unless an earlier release found the file
+   */
+  record File(
+      String uri,
+      long bytes,
+      long version,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String tag) {
+    public File(String uri, long bytes, long version) {
+      this(uri, bytes, version, null);
+    }
+  }
 
   enum Format {
     PARQUET,

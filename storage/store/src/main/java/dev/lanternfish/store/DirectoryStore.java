@@ -17,6 +17,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -24,10 +25,12 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,6 +53,8 @@ public final class DirectoryStore implements ObjectStore {
 
   /** At the root of a file system, and closed to all but root. */
   private static final String LOST_AND_FOUND = "lost+found";
+
+  private static final int MAX_LINKS = 40;
 
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
 
@@ -178,7 +183,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) {
-    try (FileUpload upload = upload(key)) {
+    try (FileUpload upload = upload(path(key))) {
       upload.write(content, 0, content.length);
       return upload.publish((temporary, target) -> Files.createLink(target, temporary));
     }
@@ -219,9 +224,16 @@ public final class DirectoryStore implements ObjectStore {
             }
 
             @Override
-            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-              if (attributes.isRegularFile() && key(path).startsWith(prefix)) {
-                found.add(listed(path, attributes));
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+                throws IOException {
+              // Only a link to nothing is seen as a link. It is listed, so that reading it fails.
+              if ((attributes.isRegularFile() || attributes.isSymbolicLink())
+                  && key(path).startsWith(prefix)) {
+                try {
+                  found.add(listed(path, attributes));
+                } catch (IOException e) {
+                  return visitFileFailed(path, e);
+                }
               }
               return FileVisitResult.CONTINUE;
             }
@@ -268,7 +280,30 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public Upload create(String key) {
-    return upload(key);
+    return upload(path(key));
+  }
+
+  /**
+   * Starts a user's file. It follows links, and keeps the mode and group of a file that is there.
+   */
+  public Upload export(String key) {
+    Path target = path(key);
+    try {
+      for (int links = 0; Files.isSymbolicLink(target) && links < MAX_LINKS; links++) {
+        target = parent(target).toRealPath().resolve(Files.readSymbolicLink(target));
+      }
+      if (!Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+        return upload(target);
+      }
+      PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
+      if (!old.isRegularFile()) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "\"" + path(key) + "\" is not a regular file");
+      }
+      return upload(target).withAccessOf(old);
+    } catch (IOException e) {
+      throw failure("write", target, e);
+    }
   }
 
   private Path path(String key) {
@@ -283,8 +318,15 @@ public final class DirectoryStore implements ObjectStore {
     return root.relativize(path).toString().replace(File.separatorChar, '/');
   }
 
-  private Listed listed(Path path, BasicFileAttributes attributes) {
-    return new Listed(key(path), attributes.size(), attributes.lastModifiedTime().toInstant());
+  private Listed listed(Path path, BasicFileAttributes attributes) throws IOException {
+    // A program can set a file's time of writing, but not the time of its inode's last change.
+    Map<String, Object> inode =
+        attributes.isSymbolicLink() ? Map.of() : Files.readAttributes(path, "unix:ino,ctime");
+    return new Listed(
+        key(path),
+        attributes.size(),
+        attributes.lastModifiedTime().toInstant(),
+        inode.get("ino") + " " + inode.get("ctime"));
   }
 
   static Path parent(Path path) {
@@ -349,8 +391,7 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
-  private FileUpload upload(String key) {
-    Path target = path(key);
+  private FileUpload upload(Path target) {
     try {
       createDurably(parent(target));
       return new FileUpload(target);

@@ -9,6 +9,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,19 @@ final class FileUpload extends ObjectStore.Upload {
         Path.of(
             target + UNFINISHED + Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
     out = new FileOutputStream(Files.createFile(temporary, DirectoryStore.FILE_MODE).toFile());
+  }
+
+  /** Gives the file another's mode and, if this user may, its group. */
+  FileUpload withAccessOf(PosixFileAttributes other) {
+    PosixFileAttributeView access =
+        Files.getFileAttributeView(temporary, PosixFileAttributeView.class);
+    try {
+      access.setPermissions(other.permissions());
+      access.setGroup(other.group());
+    } catch (IOException e) {
+      LOG.warn("Could not keep the group and mode of {}", target, e);
+    }
+    return this;
   }
 
   @Override

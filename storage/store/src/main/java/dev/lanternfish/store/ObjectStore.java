@@ -78,8 +78,16 @@ public interface ObjectStore extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** An object's key, size in bytes, and time of writing by the store's clock. */
-  record Listed(String key, long size, Instant modified) {}
+  /**
+   * An object's key, size in bytes, and time of writing by the store's clock.
+   *
+   * @param tag changes whenever the content does, even if the size and the time stay
+   */
+  record Listed(String key, long size, Instant modified, @Nullable String tag) {
+    public Listed(String key, long size, Instant modified) {
+      this(key, size, modified, null);
+    }
+  }
 
   /** A short text that is replaced by compare-and-swap, and the store's mark of its version. */
   record Cell(String value, String tag) {}

@@ -140,7 +140,7 @@ public final class S3Store implements ObjectStore {
   @Override
   public Optional<Listed> stat(String key) {
     return ifPresent(key, () -> client.headObject(head -> head.bucket(bucket).key(prefix + key)))
-        .map(head -> new Listed(key, head.contentLength(), head.lastModified()));
+        .map(head -> new Listed(key, head.contentLength(), head.lastModified(), tag(head.eTag())));
   }
 
   @Override
@@ -246,7 +246,13 @@ public final class S3Store implements ObjectStore {
                 .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
                 .contents()
                 .stream()
-                .map(found -> new Listed(relative(found.key()), found.size(), found.lastModified()))
+                .map(
+                    found ->
+                        new Listed(
+                            relative(found.key()),
+                            found.size(),
+                            found.lastModified(),
+                            tag(found.eTag())))
                 // Directory buckets list in no order.
                 .sorted(Comparator.comparing(Listed::key))
                 .toList());
@@ -318,6 +324,11 @@ public final class S3Store implements ObjectStore {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Some stores quote an ETag in a header, and not in a listing. */
+  private static @Nullable String tag(@Nullable String eTag) {
+    return eTag == null ? null : eTag.replace("\"", "");
   }
 
   private String relative(String fullKey) {

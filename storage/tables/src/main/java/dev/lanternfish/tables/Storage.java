@@ -6,6 +6,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.WatchedStore;
@@ -127,14 +128,16 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Opens a file on this node or on S3, for COPY FROM. */
   public InputStream readFile(String path) {
-    Location file = locations.resolve(path);
-    return file.stream(file.size());
+    ScanSource.File file = locations.resolve(path).file();
+    return locations.resolve(file).stream(file.bytes());
   }
 
   /** Starts a file on this node or on S3, for COPY TO. */
   public ObjectStore.Upload writeFile(String path) {
     Location file = locations.resolve(path);
-    return file.store().create(file.key());
+    return file.store() instanceof DirectoryStore local
+        ? local.export(file.key())
+        : file.store().create(file.key());
   }
 
   @Override

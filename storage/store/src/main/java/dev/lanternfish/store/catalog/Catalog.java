@@ -199,7 +199,7 @@ public final class Catalog {
   public void pruneBefore(long version) {
     long floor = Math.min(version, log.oldestCheckpoint());
     Head head = reader.head();
-    while (head.floor() < floor && !head.raise(store, head.version(), floor)) {
+    while (head.floor() < floor && !head.raiseFloor(store, floor)) {
       head = reader.head();
     }
     log.deleteUpTo(floor, StoreIdentity.recordedAt(cached()));
@@ -264,7 +264,8 @@ public final class Catalog {
         return base;
       }
       if (base.lastEntry() == null) {
-        untilAnswered(patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT));
+        untilAnswered(
+            patience, () -> Head.create(store, base.version(), CatalogSnapshot.ABSENT, null));
       }
       Entry entry = Entry.of(base, combined);
       try {

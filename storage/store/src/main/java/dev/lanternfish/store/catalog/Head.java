@@ -7,8 +7,10 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStore.Cell;
 import dev.lanternfish.store.StoreException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two ends of the log, which only rise. They are what a missing entry cannot tell: a store may
@@ -16,10 +18,14 @@ import java.util.regex.Pattern;
  *
  * @param version every commit that was acknowledged or read is at or under it
  * @param floor entries up to it may be gone, or be the late writes of paused processes
+ * @param entry the id of the entry at the version, which tells this store from one that took its
+ *     place. Null before the first commit, and from an earlier release
  */
-record Head(long version, long floor, Cell cell) {
+record Head(long version, long floor, @Nullable UUID entry, Cell cell) {
   static final String KEY = "catalog/head";
-  private static final Pattern FORM = Pattern.compile("(\\d{1,18})-(\\d{1,18})-\\w+");
+  private static final Pattern FORM =
+      Pattern.compile(
+          "(\\d{1,18})-(\\d{1,18})-(?:(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})-)?\\w+");
 
   static Optional<Head> read(ObjectStore store) {
     return store
@@ -28,29 +34,46 @@ record Head(long version, long floor, Cell cell) {
   }
 
   /** False if there is a head. */
-  static boolean create(ObjectStore store, long version, long floor) {
-    return store.swap(KEY, null, format(version, floor));
+  static boolean create(ObjectStore store, long version, long floor, @Nullable UUID entry) {
+    return store.swap(KEY, null, format(version, floor, entry));
   }
 
   /** False if the stored head is no longer this one. */
-  boolean raise(ObjectStore store, long newVersion, long newFloor) {
-    return store.swap(KEY, cell, format(Math.max(version, newVersion), Math.max(floor, newFloor)));
+  boolean raise(ObjectStore store, CatalogSnapshot to) {
+    return store.swap(KEY, cell, format(to.version(), floor, to.lastEntry()));
+  }
+
+  /** False if the stored head is no longer this one. */
+  boolean raiseFloor(ObjectStore store, long to) {
+    return store.swap(KEY, cell, format(version, to, entry));
+  }
+
+  /** Whether the log cannot be the one in which a snapshot was read. */
+  boolean contradicts(CatalogSnapshot seen) {
+    return seen.lastEntry() != null
+        && (version < seen.version()
+            || (version == seen.version() && entry != null && !entry.equals(seen.lastEntry())));
   }
 
   /** Empty if the cell is damaged. */
   static Optional<Head> parse(Cell cell) {
     Matcher parts = FORM.matcher(cell.value());
     if (parts.matches()) {
-      Head head = new Head(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), cell);
-      if (format(head.version, head.floor).equals(cell.value())) {
+      Head head =
+          new Head(
+              Long.parseLong(parts.group(1)),
+              Long.parseLong(parts.group(2)),
+              parts.group(3) == null ? null : UUID.fromString(parts.group(3)),
+              cell);
+      if (format(head.version, head.floor, head.entry).equals(cell.value())) {
         return Optional.of(head);
       }
     }
     return Optional.empty();
   }
 
-  private static String format(long version, long floor) {
-    String ends = version + "-" + floor;
+  private static String format(long version, long floor, @Nullable UUID entry) {
+    String ends = version + "-" + floor + (entry == null ? "" : "-" + entry);
     return ends + "-" + Hashing.crc32c().hashString(ends, US_ASCII);
   }
 }

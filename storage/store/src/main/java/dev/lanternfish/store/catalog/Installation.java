@@ -25,22 +25,18 @@ public final class Installation {
   /**
    * @param version the one that was restored
    */
-  private record Draft(UUID id, long version, List<String> keys) {
-    String aside(String key) {
-      return DRAFTS + id + "/" + key;
-    }
-  }
+  private record Draft(UUID id, long version, UUID lastEntry, List<String> keys) {}
 
   private final ObjectStore store;
   private final CatalogSnapshot restored;
   private final Change identity;
-  private final Draft draft;
+  private final UUID id = UUID.randomUUID();
+  private final List<String> keys = new ArrayList<>();
 
   public Installation(ObjectStore store, CatalogSnapshot restored) {
     this.store = store;
     this.restored = restored;
-    draft = new Draft(UUID.randomUUID(), restored.version(), new ArrayList<>());
-    identity = new StoreIdentity(draft.id, store.uri("")).put();
+    identity = new StoreIdentity(id, store.uri("")).put();
   }
 
   public static void requireNoStore(ObjectStore store) {
@@ -65,12 +61,12 @@ public final class Installation {
     for (CatalogSnapshot version : List.of(base, entry.applyTo(base))) {
       add(CatalogLog.checkpointKey(version.version()), Checkpoint.seal(version));
     }
-    store.putIfAbsent(CHOSEN, Sealed.write(draft));
+    store.putIfAbsent(CHOSEN, Sealed.write(new Draft(id, restored.version(), entry.id(), keys)));
     try {
       Draft chosen = Sealed.read(read(CHOSEN), Draft.class, store.uri(CHOSEN));
-      chosen.keys.forEach(key -> store.put(key, read(chosen.aside(key))));
-      Head.create(store, chosen.version + 2, chosen.version + 1);
-      if (chosen.version != draft.version) {
+      chosen.keys.forEach(key -> store.put(key, read(aside(chosen.id, key))));
+      Head.create(store, chosen.version + 2, chosen.version + 1, chosen.lastEntry);
+      if (chosen.version != restored.version()) {
         throw alreadyAStore(store, "an earlier run restored version " + chosen.version + " there");
       }
     } finally {
@@ -81,8 +77,12 @@ public final class Installation {
   }
 
   private void add(String key, byte[] content) {
-    store.put(draft.aside(key), content);
-    draft.keys.add(key);
+    store.put(aside(id, key), content);
+    keys.add(key);
+  }
+
+  private static String aside(UUID draft, String key) {
+    return DRAFTS + draft + "/" + key;
   }
 
   /** Drafts are deleted once there is a head, and after that a choice would be a second one. */

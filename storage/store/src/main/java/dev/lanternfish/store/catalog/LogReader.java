@@ -38,12 +38,10 @@ final class LogReader {
         // Format 1 has no head, and was never pruned.
         return advance(end);
       }
-      if (head.get().version() < start.version() && start.lastEntry() != null) {
-        throw new SqlException(
-            SqlState.DATA_CORRUPTED,
-            "\"%s\" has gone back to an older version: the store was replaced by a copy"
-                .formatted(store.uri(Head.KEY)));
+      if (head.get().contradicts(start)) {
+        throw replaced();
       }
+
       if (head.get().floor() <= start.version()) {
         boolean behind = end.version() < head.get().version();
         while (end.version() < head.get().version()) {
@@ -70,7 +68,7 @@ final class LogReader {
 
   private boolean confirm(long firstRead, CatalogSnapshot end, Head seen) {
     for (Head head = seen; head.floor() < firstRead; head = head()) {
-      if (head.version() >= end.version() || head.raise(store, end.version(), head.floor())) {
+      if (head.version() >= end.version() || head.raise(store, end)) {
         advance(end);
         return true;
       }
@@ -98,7 +96,7 @@ final class LogReader {
 
   private void reloadCheckpoint() {
     long floor = head().floor();
-    advance(
+    CatalogSnapshot found =
         log.newestCheckpoint()
             .filter(checkpoint -> checkpoint.version() >= floor)
             .orElseThrow(
@@ -106,7 +104,19 @@ final class LogReader {
                     new SqlException(
                         SqlState.DATA_CORRUPTED,
                         "every checkpoint in \"%s\" is missing or damaged"
-                            .formatted(log.checkpointFolder()))));
+                            .formatted(log.checkpointFolder())));
+    Optional<StoreIdentity> own = StoreIdentity.of(cached());
+    if (own.isPresent() && !own.equals(StoreIdentity.of(found))) {
+      throw replaced();
+    }
+    advance(found);
+  }
+
+  private SqlException replaced() {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "\"%s\" has gone back, or to another log: the store was replaced while this node ran"
+            .formatted(store.uri(Head.KEY)));
   }
 
   private CatalogSnapshot advance(CatalogSnapshot seen) {

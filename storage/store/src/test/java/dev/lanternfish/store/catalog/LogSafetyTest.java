@@ -289,4 +289,28 @@ class LogSafetyTest {
     catalog.commit(_ -> Change.NONE.delete("text0"));
     assertThat(new Catalog(store).snapshot().list("", String.class)).hasSize(3);
   }
+
+  @Test
+  void aNodeThatWasLeftRunningDoesNotWriteToTheStoreThatTookItsPlace() {
+    increment(catalog, 3);
+    store.list("").forEach(file -> store.delete(file.key()));
+    Catalog successor = new Catalog(store);
+
+    for (int commits = 1; commits <= 5; commits++) {
+      increment(successor, 1);
+      assertFails(() -> increment(catalog, 1), SqlState.DATA_CORRUPTED, "the store");
+    }
+
+    assertThat(countOnANewNode()).isEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatWasLeftRunningDoesNotTakeUpAnotherStoresCheckpoint() {
+    catalog.commit(_ -> new StoreIdentity(UUID.randomUUID(), "").put());
+    CatalogSnapshot backup = catalog.cached();
+    store.list("").forEach(file -> store.delete(file.key()));
+    new Installation(store, backup).finish(_ -> Change.NONE);
+
+    assertFails(catalog::snapshot, SqlState.DATA_CORRUPTED, "replaced");
+  }
 }

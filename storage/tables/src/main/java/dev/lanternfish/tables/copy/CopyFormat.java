@@ -194,10 +194,9 @@ public final class CopyFormat {
       return false;
     }
     if (hasHeader() && !options.has("empty_rows")) {
-      throw Line.malformed(
-          line.number(),
-          "every field is empty; say with the option empty_rows 'skip' or 'keep' whether such a row is data");
+      throw line.mayBeNulls();
     }
+
     return options.skips("empty_rows");
   }
 

@@ -18,11 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file of which nothing is known beforehand. */
 final class CsvFile implements TextFile {
   private static final int ROWS_TO_JUDGE_HEADER = 100;
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private final CsvLines records;
   private final Lines lines;
@@ -33,6 +35,9 @@ final class CsvFile implements TextFile {
   private final TextOptions settled;
   private final List<String> names = new ArrayList<>();
   private final long headerLine;
+
+  /** A spreadsheet's empty rows are layout, while those that COPY writes are rows of NULLs. */
+  private final boolean fromSpreadsheet;
 
   CsvFile(InputStream input, TextOptions options) {
     String nullText = options.text("null", "");
@@ -52,12 +57,11 @@ final class CsvFile implements TextFile {
               return !quoted && text.equals(nullText) ? null : text;
             });
     settled = records.settle(options);
-    Lookahead ahead =
-        new Lookahead(records.without(line -> line.number() <= skip || line.isEmpty()));
-    List<Line> sample = ahead.sample();
+    Lookahead ahead = new Lookahead(records.without(line -> line.number() <= skip));
+    List<Line> sample = ahead.sample().stream().filter(line -> !line.isEmpty()).toList();
 
     if (hasHeader && !sample.isEmpty()) {
-      Line header = header(sample, options);
+      Line header = header(sample, options, settled.character("delimiter", ','));
       written = header.withoutEmptyFieldsAfter(0).names();
       headerLine = header.number();
       ahead.skipThrough(headerLine);
@@ -68,6 +72,7 @@ final class CsvFile implements TextFile {
       headerLine = sample.isEmpty() ? 0 : sample.getFirst().number();
       name(Collections.nCopies(sample.isEmpty() ? 0 : sample.getFirst().fields().size(), ""));
     }
+    fromSpreadsheet = records.endsLinesWithReturn() || (hasHeader && headerLine > skip + 1);
     lines = data(ahead);
   }
 
@@ -77,12 +82,27 @@ final class CsvFile implements TextFile {
     headerLine = top.headerLine;
     names.addAll(top.names);
     records = top.records.continued(settled.decode(later));
-    lines = data(records.without(Line::isEmpty));
+    fromSpreadsheet = top.fromSpreadsheet;
+    // The caller puts a line break before the records.
+    lines = data(records.without(line -> line.number() == 1));
   }
 
-  private Lines data(Lines filled) {
-    Lines rows = filled.without(line -> line.repeats(written));
+  private Lines data(Lines all) {
+    Lines rows = all.without(line -> line.isEmpty() ? !isRow(line) : line.repeats(written));
     return names.size() > 1 ? rows.withoutFooter(settled) : rows;
+  }
+
+  private boolean isRow(Line empty) {
+    if (empty.fields().size() != names.size()) {
+      return false;
+    }
+    if (settled.has("empty_rows")) {
+      return !settled.skips("empty_rows");
+    }
+    if (!fromSpreadsheet && names.size() > 1) {
+      throw empty.mayBeNulls();
+    }
+    return !fromSpreadsheet;
   }
 
   @Override
@@ -98,7 +118,7 @@ final class CsvFile implements TextFile {
   }
 
   /** A line with only its first cell filled is passed over as a title, but only on evidence. */
-  private static Line header(List<Line> sample, TextOptions options) {
+  private static Line header(List<Line> sample, TextOptions options, char delimiter) {
     Line first = sample.getFirst();
     Line header = sample.stream().filter(line -> !line.isTitle()).findFirst().orElse(first);
     if (!options.has("header")
@@ -109,7 +129,12 @@ final class CsvFile implements TextFile {
           "this looks like data, not column names; say which with header => false or header => true");
     }
     int index = sample.indexOf(header);
-    boolean afterGap = header.number() - first.number() > index;
+    // COPY writes a gap too, for a NULL below the name of its only column.
+    boolean mayBeName =
+        delimiter != ','
+            && first.fields().size() == 1
+            && PLAIN_NAME.matcher(String.valueOf(first.fields().getFirst())).matches();
+    boolean afterGap = header.number() - first.number() > index && !mayBeName;
     if (index == 0
         || afterGap
         || namesTypedColumn(header, sample.subList(index + 1, sample.size()))) {

@@ -92,13 +92,16 @@ public final class ParquetScanner implements Scanner {
   }
 
   private static Seen united(Seen known, Seen next, String uri) {
+    if (known.onlyNulls != next.onlyNulls) {
+      return next.onlyNulls ? known : next;
+    }
     String name = next.column.name();
     Optional<SqlType> wider = wider(known.column.type(), next.column.type());
     if (wider.isPresent()) {
-      return new Seen(new Column(name, wider.get()), known.onlyNulls && next.onlyNulls);
+      return new Seen(new Column(name, wider.get()), known.onlyNulls);
     }
-    if (known.onlyNulls || next.onlyNulls) {
-      return next.onlyNulls ? known : next;
+    if (known.onlyNulls) {
+      return known;
     }
     throw new SqlException(
         SqlState.DATATYPE_MISMATCH,

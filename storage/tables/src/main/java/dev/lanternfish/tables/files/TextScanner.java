@@ -75,6 +75,7 @@ public final class TextScanner implements Scanner {
                 "null",
                 "skip",
                 "spaces",
+                "empty_rows",
                 "encoding",
                 "date_order",
                 "text_columns",
@@ -154,10 +155,10 @@ public final class TextScanner implements Scanner {
     TextReading reading = new TextReading(scan, options);
     return split.length() == split.file().bytes()
         ? reading.whole(split.file(), stream(split.file()))
-        : new TextRange(locations.resolve(split.file().uri()), split, reading);
+        : new TextRange(locations.resolve(split.file()), split, reading);
   }
 
   private InputStream stream(ScanSource.File file) {
-    return locations.resolve(file.uri()).stream(file.bytes());
+    return locations.resolve(file).stream(file.bytes());
   }
 }

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.io;
 
-import dev.lanternfish.core.SqlException;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
@@ -10,17 +11,18 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A key in some store, which may stand for a file, a folder or a pattern. */
-public record Location(ObjectStore store, String key) {
-  private static final int MAX_FILES = 100_000;
-  private static final Map<String, String> TABLE_LOGS =
-      Map.of("/_delta_log/", "Delta", "/.hoodie/", "Hudi");
+/**
+ * A key in some store, which may stand for a file, a folder or a pattern.
+ *
+ * @param found the version that must be read, if the file can change
+ */
+public record Location(ObjectStore store, String key, ScanSource.@Nullable File found) {
+
   private static final int STREAM_BUFFER_BYTES = 1 << 20;
 
   /** In the name of a table's file, it says that the file is damaged if it has no checksums. */
@@ -31,6 +33,10 @@ public record Location(ObjectStore store, String key) {
 
   private static final Pattern TABLE_DATA =
       Pattern.compile("tables/[^/]+/data/\\d+-\\p{XDigit}{8}-[^/]+");
+
+  public Location(ObjectStore store, String key) {
+    this(store, key, null);
+  }
 
   /** Whether it is named as a table's data files are, with a random id. */
   boolean isTableData() {
@@ -57,7 +63,7 @@ public record Location(ObjectStore store, String key) {
 
   /** Opens a file that must exist. */
   public ObjectStore.Reader open() {
-    ObjectStore.Reader reader = insist(() -> store.open(key));
+    ObjectStore.Reader reader = insist(this::openVersion);
     return new ObjectStore.Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
@@ -73,6 +79,49 @@ public record Location(ObjectStore store, String key) {
         reader.close();
       }
     };
+  }
+
+  /** The version is checked after each read, so no byte of another is ever passed on. */
+  private ObjectStore.Reader openVersion() {
+    ObjectStore.Reader reader = store.open(key);
+    if (found == null) {
+      return reader;
+    }
+    return new ObjectStore.Reader() {
+      @Override
+      public void readFully(long position, byte[] buffer, int offset, int length) {
+        try {
+          reader.readFully(position, buffer, offset, length);
+        } catch (StoreException e) {
+          if (e.state() == SqlState.DATA_CORRUPTED) {
+            requireUnchanged(found);
+          }
+          throw e;
+        }
+        requireUnchanged(found);
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  private void requireUnchanged(ScanSource.File then) {
+    ScanSource.File now = file(store.require(key, () -> store.stat(key)));
+    // S3 gives fractions of a second in a listing, and not for one object.
+    boolean same =
+        then.tag() == null || now.tag() == null
+            ? MICROSECONDS.toSeconds(then.version()) == MICROSECONDS.toSeconds(now.version())
+            : then.tag().equals(now.tag());
+    if (!same || then.bytes() != now.bytes()) {
+      throw StoreException.refused(
+          SqlState.SERIALIZATION_FAILURE,
+          "file \"%s\" has changed since the statement began, or is not the same file on every node; run the statement again, or drop its job and submit it again"
+              .formatted(uri()),
+          null);
+    }
   }
 
   private <T> T insist(Supplier<T> request) {
@@ -104,73 +153,27 @@ public record Location(ObjectStore store, String key) {
   }
 
   public InputStream stream(long from, long to) {
-    return new BufferedInputStream(new RangeStream(store.open(key), from, to), STREAM_BUFFER_BYTES);
+    return new BufferedInputStream(new RangeStream(openVersion(), from, to), STREAM_BUFFER_BYTES);
   }
 
-  /**
-   * The file of this name, or else the files that it matches as a pattern: {@code *} and {@code ?}
-   * within a name, {@code **} across folders. A folder stands for all files below it. Patterns skip
-   * empty files and names that start with a dot or an underscore, as Spark's markers do.
-   */
+  /** The file of this name, as it is now. */
+  public ScanSource.File file() {
+    return file(store.stat(key).orElseThrow(() -> StoreException.missing(uri())));
+  }
+
+  /** The file of this name, or else the files that it matches as a {@link FilePattern}. */
   public List<ScanSource.File> expand() {
-    Optional<ObjectStore.Listed> exact = key.isEmpty() ? Optional.empty() : store.stat(key);
-    if (exact.isPresent()) {
-      return List.of(file(exact.get()));
-    }
-    String glob =
-        key.contains("*") || key.contains("?")
-            ? key
-            : key.isEmpty() ? "**" : key.replaceFirst("/*$", "/**");
-    String prefix = glob.replaceFirst("[*?].*", "");
-    int folderEnd = prefix.lastIndexOf('/');
-    Pattern pattern = regex(glob);
-    List<ObjectStore.Listed> listed = store.list(prefix);
-    TABLE_LOGS.forEach(
-        (folder, format) -> {
-          if (listed.stream()
-              .anyMatch(found -> ("/" + found.key().substring(folderEnd + 1)).contains(folder))) {
-            throw new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "\"%s\" holds a %s table, whose files include rows that were deleted or replaced; export it first"
-                    .formatted(uri(), format));
-          }
-        });
-    List<ScanSource.File> files =
-        listed.stream()
-            .filter(found -> found.size() > 0 && pattern.matcher(found.key()).matches())
-            .filter(found -> !("/" + found.key().substring(folderEnd + 1)).matches(".*/[._].*"))
-            .map(this::file)
-            .toList();
-    if (files.isEmpty()) {
-      throw new SqlException(SqlState.UNDEFINED_FILE, "no file matches \"" + uri() + "\"");
-    }
-    if (files.size() > MAX_FILES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "\"" + uri() + "\" matches more than " + MAX_FILES + " files");
-    }
-    return files;
+    // Some programs mark a folder on S3 with an empty object.
+    Optional<ObjectStore.Listed> exact =
+        key.isEmpty() || key.endsWith("/") ? Optional.empty() : store.stat(key);
+    return exact.map(List::of).orElseGet(() -> new FilePattern(store, key).matches()).stream()
+        .map(this::file)
+        .toList();
   }
 
   private ScanSource.File file(ObjectStore.Listed listed) {
     long version = ChronoUnit.MICROS.between(Instant.EPOCH, listed.modified());
-    return new ScanSource.File(store.uri(listed.key()), listed.size(), version);
-  }
-
-  private static Pattern regex(String glob) {
-    return Pattern.compile(
-        Pattern.compile("\\*\\*/|\\*\\*+|\\*|\\?|[^*?]+")
-            .matcher(glob)
-            .results()
-            .map(
-                part ->
-                    switch (part.group()) {
-                      case "**/" -> "(?:.*/)?";
-                      case "*" -> "[^/]*";
-                      case "?" -> "[^/]";
-                      default -> part.group().startsWith("*") ? ".*" : Pattern.quote(part.group());
-                    })
-            .collect(Collectors.joining()));
+    return new ScanSource.File(store.uri(listed.key()), listed.size(), version, listed.tag());
   }
 
   private static final class RangeStream extends InputStream {

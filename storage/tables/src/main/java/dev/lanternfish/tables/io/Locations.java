@@ -2,6 +2,7 @@ package dev.lanternfish.tables.io;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -60,6 +61,14 @@ public final class Locations implements AutoCloseable {
           "\"" + uri + "\" is neither an absolute path nor s3://bucket/key");
     }
     return new Location(LOCAL, Path.of(path).normalize().toString().substring(1));
+  }
+
+  /** A file whose reads fail if it is no longer the version that was found. */
+  public Location resolve(ScanSource.File file) {
+    Location location = resolve(file.uri());
+    return file.version() == 0 && file.tag() == null
+        ? location
+        : new Location(location.store(), location.key(), file);
   }
 
   /** Whether a file is among those of this store's tables, where no name is used twice. */

@@ -64,7 +64,7 @@ public final class ParquetFiles {
   }
 
   StoreDataSource open(ScanSource.File file, Footer footer) {
-    Location location = locations.resolve(file.uri());
+    Location location = locations.resolve(file);
     return new StoreDataSource(location.open(), location, file, footer.checksums(), cacheFor(file));
   }
 
@@ -75,7 +75,7 @@ public final class ParquetFiles {
 
   private Footer readFooter(ScanSource.File file, RangeCache tails) {
     ParquetReaderOptions options = StoreDataSource.options().build();
-    Location location = locations.resolve(file.uri());
+    Location location = locations.resolve(file);
     try (ObjectStore.Reader reader = location.open()) {
       TailReader tail = new TailReader(reader, file.bytes(), tails, location.key());
       Optional<Checksums> checksums = Checksums.read(tail, file.bytes(), file.uri());

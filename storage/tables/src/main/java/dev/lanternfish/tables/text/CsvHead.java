@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.text;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import java.io.IOException;
@@ -10,13 +8,11 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.apache.commons.io.IOUtils;
 
 /** The start of a CSV file, and what it shows of how the file was written. */
 record CsvHead(String text, char quote) {
   static final int CHARACTERS = 64 << 10;
-  private static final String DELIMITERS = ",;\t|";
 
   static CsvHead peek(PushbackReader file, char quote) {
     try {
@@ -29,18 +25,28 @@ record CsvHead(String text, char quote) {
     }
   }
 
-  /** The usual delimiter that gives most lines one of these widths, and a comma among equals. */
-  char delimiter(IntPredicate widths) {
-    char delimiter = ',';
-    int best = 0;
-    for (char candidate : DELIMITERS.replace(String.valueOf(quote), "").toCharArray()) {
-      int fitting = linesOfOneWidth(candidate, widths);
-      if (fitting > best) {
-        best = fitting;
-        delimiter = candidate;
-      }
+  /** Without the last record, if that may be cut off. A first one stays, as it is all there is. */
+  CsvHead wholeRecords() {
+    int end = 0;
+    boolean quoted = false;
+    for (int i = 0; i < text.length(); i++) {
+      quoted ^= text.charAt(i) == quote;
+      end = !quoted && (text.charAt(i) == '\n' || text.charAt(i) == '\r') ? i + 1 : end;
     }
-    return delimiter;
+    return text.length() < CHARACTERS || end == 0
+        ? this
+        : new CsvHead(text.substring(0, end), quote);
+  }
+
+  /** The first line ends at the first line break outside quotes. */
+  boolean firstLineEndsWith(String ending) {
+    int end = 0;
+    for (boolean quoted = false;
+        end < text.length() && (quoted || "\r\n".indexOf(text.charAt(end)) < 0);
+        end++) {
+      quoted ^= text.charAt(end) == quote;
+    }
+    return text.startsWith(ending, end);
   }
 
   /**
@@ -49,7 +55,9 @@ record CsvHead(String text, char quote) {
    */
   boolean isPadded(char delimiter, boolean hasHeader) {
     List<String> fields =
-        lines(delimiter, (_, _, field, quoted) -> quoted || field.isEmpty() ? null : field).stream()
+        parse(delimiter, (_, _, field, quoted) -> quoted || field.isEmpty() ? null : field)
+            .lines()
+            .stream()
             .flatMap(line -> line.fields().stream().skip(1))
             .filter(Objects::nonNull)
             .toList();
@@ -58,18 +66,10 @@ record CsvHead(String text, char quote) {
             .anyMatch(field -> hasHeader || !TypeGuess.ofField(field).equals(SqlType.TEXT));
   }
 
-  private int linesOfOneWidth(char delimiter, IntPredicate widths) {
-    Multiset<Integer> seen = HashMultiset.create();
-    lines(delimiter, (_, _, field, _) -> field).stream()
-        .filter(line -> !line.isBlank())
-        .forEach(line -> seen.add(line.fields().size()));
-    int most =
-        seen.elementSet().stream().filter(widths::test).mapToInt(seen::count).max().orElse(0);
-    // A comma is taken on any evidence, and another character only if it parts most lines.
-    return delimiter == ',' || 2 * most >= seen.size() ? most : 0;
-  }
+  /** Records up to the first that is malformed, if there is one. */
+  record Parsed(List<Line> lines, boolean complete) {}
 
-  private List<Line> lines(char delimiter, CsvLines.Meaning meaning) {
+  Parsed parse(char delimiter, CsvLines.Meaning meaning) {
     List<Line> found = new ArrayList<>();
     try {
       Lines lines =
@@ -77,9 +77,10 @@ record CsvHead(String text, char quote) {
       for (Line line = lines.next(); line != null; line = lines.next()) {
         found.add(line);
       }
+      return new Parsed(found, true);
     } catch (SqlException e) {
       // The head is cut off, or this delimiter is wrong. The lines before that still count.
+      return new Parsed(found, false);
     }
-    return found;
   }
 }

@@ -51,7 +51,7 @@ public final class CsvLines implements Lines {
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
     }
-    GuardedCsv guarded = new GuardedCsv(text, head.text(), quote);
+    GuardedCsv guarded = new GuardedCsv(text, head);
     handler = new Handler(guarded, meaning);
     records =
         CsvReader.builder()
@@ -80,7 +80,7 @@ public final class CsvLines implements Lines {
     char delimiter =
         options.has("delimiter")
             ? options.character("delimiter", ',')
-            : head.delimiter(expected.widths());
+            : new DelimiterGuess(head, expected, options.count("skip", 0)).delimiter();
     Meaning meaning = delimiter == '\t' && !options.has("quote") ? doubtingQuotes(given) : given;
     if (options.skips("spaces")) {
       return new CsvLines(text, head, delimiter, trimming(meaning, _ -> true));
@@ -97,6 +97,11 @@ public final class CsvLines implements Lines {
 
   public boolean endsLinesWithFeed() {
     return handler.guarded.endsLinesWithFeed();
+  }
+
+  /** Spreadsheets end their lines with a carriage return, and COPY does not. */
+  public boolean endsLinesWithReturn() {
+    return head.firstLineEndsWith("\r");
   }
 
   /** The options, with the delimiter that was found. */

@@ -3,11 +3,8 @@ package dev.lanternfish.tables.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import java.io.BufferedReader;
-import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +16,20 @@ public final class EscapedLines implements Lines {
 
   public static final String LETTERS = "bfnrtv";
 
-  private final BufferedReader text;
+  private final Reader text;
+  private final char[] buffer = new char[64 << 10];
   private final char delimiter;
   private final String nullText;
   private long number;
   private boolean ended;
+  private int position;
+  private int filled;
+
+  /** Whether lines end with a carriage return alone, once the first has shown it. */
+  private @Nullable Boolean returnsAlone;
 
   public EscapedLines(Reader text, char delimiter, String nullText) {
-    this.text = new BufferedReader(new LengthLimited(text), 64 << 10);
+    this.text = text;
     this.delimiter = delimiter;
     this.nullText = nullText;
   }
@@ -53,23 +56,50 @@ public final class EscapedLines implements Lines {
   }
 
   private @Nullable String readRecord() {
-    String line = readLine();
-    if (line == null || !isEscaped(line, line.length())) {
-      return line;
-    }
-    StringBuilder joined = new StringBuilder(line);
-    while (isEscaped(joined, joined.length()) && (line = readLine()) != null) {
-      if (joined.append('\n').append(line).length() > CsvLines.MAX_LINE_CHARACTERS) {
+    number++;
+    StringBuilder record = new StringBuilder();
+    while (peek() >= 0) {
+      int start = position;
+      while (position < filled && buffer[position] != '\n' && buffer[position] != '\r') {
+        position++;
+      }
+      if (record.append(buffer, start, position - start).length() > CsvLines.MAX_LINE_CHARACTERS) {
         throw CsvLines.tooLong(number);
       }
+      if (position < filled && endsRecord(record)) {
+        return record.toString();
+      }
     }
-    return joined.toString();
+    return record.isEmpty() ? null : record.toString();
   }
 
-  private @Nullable String readLine() {
-    try {
+  /** Takes a line break, which is part of the record if it is escaped. */
+  private boolean endsRecord(StringBuilder record) {
+    boolean alone = buffer[position++] == '\r';
+    if (alone && peek() == '\n') {
+      position++;
+      alone = false;
+    }
+    if (isEscaped(record, record.length())) {
+      record.append(alone ? '\r' : '\n');
       number++;
-      return text.readLine();
+      return false;
+    }
+    if (returnsAlone != null && returnsAlone != alone) {
+      throw Line.malformed(
+          number, "a line break unlike the first line's; within a value, write it as \\r or \\n");
+    }
+    returnsAlone = alone;
+    return true;
+  }
+
+  private int peek() {
+    try {
+      if (position == filled) {
+        position = 0;
+        filled = Math.max(0, text.read(buffer));
+      }
+      return position < filled ? buffer[position] : -1;
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -110,29 +140,5 @@ public final class EscapedLines implements Lines {
     return Utf8.isWellFormed(bytes, 0, length)
         ? new String(bytes, 0, length, UTF_8)
         : String.valueOf(TextOptions.UNDECODABLE);
-  }
-
-  /** Stops BufferedReader from gathering a line without end. */
-  private final class LengthLimited extends FilterReader {
-    private long sinceLineBreak;
-
-    LengthLimited(Reader in) {
-      super(in);
-    }
-
-    @Override
-    public int read(char[] buffer, int offset, int length) throws IOException {
-      int count = in.read(buffer, offset, length);
-      boolean hasBreak =
-          count > 0
-              && CharBuffer.wrap(buffer, offset, count)
-                  .chars()
-                  .anyMatch(c -> c == '\n' || c == '\r');
-      sinceLineBreak = hasBreak ? 0 : sinceLineBreak + count;
-      if (sinceLineBreak > CsvLines.MAX_LINE_CHARACTERS) {
-        throw CsvLines.tooLong(number);
-      }
-      return count;
-    }
   }
 }

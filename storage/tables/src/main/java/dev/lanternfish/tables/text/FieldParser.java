@@ -12,8 +12,10 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Reads one column's fields. They are PostgreSQL's text forms, but for two spellings that depend on
@@ -38,8 +40,15 @@ public final class FieldParser {
   private static final CharMatcher PLAIN_TIME =
       CharMatcher.inRange('0', '9').or(CharMatcher.anyOf(":.")).precomputed();
 
+  /** A weekday or a time may come before it. */
   static final Pattern YEAR_LAST =
-      Pattern.compile("\\s*(\\d{1,2})[-/. ] ?(\\d{1,2})[-/. ] ?(\\d{4}|\\d{2})(?!\\d)(.*)");
+      Pattern.compile(
+          "(?i)^(?<before>\\s*(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[., ]+)?(?:\\d\\d?:[\\d:.]+(?: ?[a-z]{1,4}){0,2}[, ]+)?)"
+              + "(?<first>\\d{1,2})[-/. ] ?(?<second>\\d{1,2})[-/. ] ?(?<year>\\d{4}|\\d{2})(?!\\d)(?<after>.*)");
+
+  private static final Pattern ARRAY_ELEMENT = Pattern.compile("[^{},\"]+");
+  private static final Pattern LONG_FRACTION = Pattern.compile(",\\d{3}");
+  private static final Pattern ENDLESS = Pattern.compile("-?infinity");
 
   /** Three digits after the comma could be thousands. */
   static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[-+]?\\d+,(\\d{1,2}|\\d{4,})\\s*");
@@ -55,24 +64,34 @@ public final class FieldParser {
 
   private final SqlType type;
   private final ZoneId zone;
+  private final boolean isArray;
   private final boolean isDate;
   private final boolean orderGiven;
   private final Types types;
   private final String decimalGiven;
   private final boolean decimalComma;
   private final boolean doubtfulPoint;
+  private final boolean mayBeList;
   private Order order;
 
   FieldParser(SqlType type, TextOptions options, Types types, List<String> sample) {
     this.types = types;
     this.type = type;
     zone = options.zone();
-    isDate = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ).contains(type.kind());
+    isArray = type.kind() == Kind.ARRAY;
+    isDate =
+        Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
+            .contains((isArray ? type.elementType() : type).kind());
     orderGiven = options.has("date_order");
     order =
         orderGiven || !isDate
             ? given(options)
             : sample.stream()
+                .flatMap(
+                    field ->
+                        isArray
+                            ? ARRAY_ELEMENT.matcher(field).results().map(MatchResult::group)
+                            : Stream.of(field))
                 .map(FieldParser::respelled)
                 .map(YEAR_LAST::matcher)
                 .filter(Matcher::matches)
@@ -88,6 +107,7 @@ public final class FieldParser {
     decimalComma =
         Set.of(Kind.NUMERIC, Kind.REAL, Kind.DOUBLE).contains(type.kind())
             && sample.stream().anyMatch(DECIMAL_COMMA.asMatchPredicate());
+    mayBeList = decimalComma && types == Types.GUESSED && options.text("delimiter", "").equals(",");
     // Semicolons come from countries where a point groups thousands.
     doubtfulPoint =
         number
@@ -108,7 +128,7 @@ public final class FieldParser {
     if (type.kind() == Kind.TEXT || (type.kind() == Kind.JSONB && types == Types.GUESSED)) {
       return field;
     }
-    String plain = isDate ? monthFirst(date(field)) : number(field);
+    String plain = !isDate ? number(field) : isArray ? dates(field) : monthFirst(date(field));
     Object value = TextFormat.parse(type, plain, zone);
     if (types == Types.GUESSED && !isOfType(plain)) {
       throw new SqlException(
@@ -124,16 +144,29 @@ public final class FieldParser {
     return switch (type.kind()) {
       case BIGINT, NUMERIC -> (isPlainNumber(field) || !TypeGuess.isCode(field));
       case BOOLEAN -> TypeGuess.ofField(field).equals(type);
-      case DATE ->
-          field.indexOf(':') < 0
-              && (field.length() == ISO_DATE_LENGTH
-                  || !TypeGuess.ofField(field).equals(SqlType.BIGINT));
-      case TIMESTAMP ->
-          (field.length() > ISO_DATE_LENGTH
-                  && PLAIN_TIME.matchesAllOf(field.substring(ISO_DATE_LENGTH + 1)))
-              || !TypeGuess.hasZone(field);
+      case DATE -> field.indexOf(':') < 0 && isWholeDate(field);
+      case TIMESTAMP -> isPlainTime(field) || (isWholeDate(field) && !TypeGuess.hasZone(field));
+      case TIMESTAMPTZ -> isWholeDate(field);
+
       default -> true;
     };
+  }
+
+  private static boolean isWholeDate(String field) {
+    return (field.length() == ISO_DATE_LENGTH && startsWithIsoDate(field))
+        || TypeGuess.isWholeDate(field)
+        || ENDLESS.matcher(field).matches();
+  }
+
+  private static boolean isPlainTime(String field) {
+    return startsWithIsoDate(field)
+        && field.startsWith(":", "2000-01-01 00".length())
+        && field.charAt(ISO_DATE_LENGTH) != '-'
+        && PLAIN_TIME.matchesAllOf(field.substring(ISO_DATE_LENGTH + 1));
+  }
+
+  private static boolean startsWithIsoDate(String field) {
+    return field.startsWith("-", "2000".length()) && field.startsWith("-", "2000-01".length());
   }
 
   private static boolean isPlainNumber(String field) {
@@ -157,7 +190,18 @@ public final class FieldParser {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "the point in this number may group thousands; give the option decimal as '.' or ','");
     }
+    if (mayBeList && LONG_FRACTION.matcher(field).find()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the comma in this value may part a list; if it is a decimal comma, give the option decimal as ','");
+    }
     return decimalComma ? field.replace(',', '.') : field;
+  }
+
+  private String dates(String array) {
+    return ARRAY_ELEMENT
+        .matcher(array)
+        .replaceAll(element -> Matcher.quoteReplacement(monthFirst(date(element.group()))));
   }
 
   private String date(String field) {
@@ -206,19 +250,24 @@ public final class FieldParser {
     if (order == Order.UNKNOWN) {
       order = shownBy(date);
     }
-    boolean symmetric = Integer.parseInt(date.group(1)) == Integer.parseInt(date.group(2));
-    if (!orderGiven && (date.group(3).length() == 2 || (order == Order.UNKNOWN && !symmetric))) {
+    boolean symmetric =
+        Integer.parseInt(date.group("first")) == Integer.parseInt(date.group("second"));
+    if (!orderGiven
+        && (date.group("year").length() == 2 || (order == Order.UNKNOWN && !symmetric))) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the order of day, month and year is ambiguous; give the option date_order 'dmy' or 'mdy'");
     }
-    return date.replaceFirst(order == Order.DMY ? "$2/$1/$3$4" : "$1/$2/$3$4");
+    return date.replaceFirst(
+        order == Order.DMY
+            ? "${before}${second}/${first}/${year}${after}"
+            : "${before}${first}/${second}/${year}${after}");
   }
 
   private static Order shownBy(Matcher date) {
-    return Integer.parseInt(date.group(1)) > MONTHS
+    return Integer.parseInt(date.group("first")) > MONTHS
         ? Order.DMY
-        : Integer.parseInt(date.group(2)) > MONTHS ? Order.MDY : Order.UNKNOWN;
+        : Integer.parseInt(date.group("second")) > MONTHS ? Order.MDY : Order.UNKNOWN;
   }
 
   private static Order given(TextOptions options) {

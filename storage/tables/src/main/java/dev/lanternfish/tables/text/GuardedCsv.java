@@ -27,16 +27,13 @@ final class GuardedCsv extends Reader {
   private @Nullable Reader ending;
   private char last;
 
-  /** The first line break outside quotes, in the text's head, shows how its lines end. */
-  GuardedCsv(PushbackReader text, String head, char quote) {
-    this.text = text;
-    int end = 0;
-    for (boolean quoted = false;
-        end < head.length() && (quoted || "\r\n".indexOf(head.charAt(end)) < 0);
-        end++) {
-      quoted ^= head.charAt(end) == quote;
-    }
-    boolean returnsAlone = head.startsWith("\r", end) && !head.startsWith("\r\n", end);
+  /** The first line shows how the text's lines end. */
+  GuardedCsv(PushbackReader text, CsvHead head) {
+    boolean doubled = head.firstLineEndsWith("\r\r\n");
+    this.text = doubled ? new PushbackReader(new SingleReturns(text)) : text;
+    boolean returnsAlone =
+        !doubled && head.firstLineEndsWith("\r") && !head.firstLineEndsWith("\r\n");
+
     lineEnd = returnsAlone ? '\r' : '\n';
     strayBreak = returnsAlone ? '\n' : '\r';
     last = lineEnd;

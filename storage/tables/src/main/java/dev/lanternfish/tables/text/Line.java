@@ -62,6 +62,13 @@ public record Line(long number, List<@Nullable String> fields) {
         && withoutEmptyFieldsAfter(header.size()).names().equals(header);
   }
 
+  /** For a row of delimiters alone, which is NULLs to PostgreSQL and layout to a spreadsheet. */
+  public SqlException mayBeNulls() {
+    return malformed(
+        number,
+        "every field is empty; say with the option empty_rows 'skip' or 'keep' whether such a row is data");
+  }
+
   public static String name(String written) {
     return written.replace("\uFEFF", "").strip().toLowerCase(Locale.ROOT);
   }

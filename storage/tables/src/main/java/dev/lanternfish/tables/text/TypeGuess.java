@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TypeGuess {
   /** A postal code or a phone number, whose leading zero or plus a number would not keep. */
-  private static final Pattern CODE = Pattern.compile("\\s*[0+]\\d[\\d ]*");
+  private static final Pattern CODE = Pattern.compile("\\s*(?:[0+]\\d[\\d ]*|0\\d+[.,]\\d+\\s*)");
 
+  /** Programs write an exponent with a sign or after a point, so 12E3 is more likely a code. */
   private static final Pattern NUMBER =
       Pattern.compile(
-          "(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+          "(?!\\d+[eE]\\d)(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   /** How other programs write a missing value. It is no evidence that a column is text. */
   private static final Pattern MISSING = Pattern.compile("(?i)null|\\\\N|#?n/?a|nan|none|-");
@@ -38,9 +39,34 @@ public final class TypeGuess {
           )\\)?\\h*""",
           Pattern.COMMENTS);
 
-  private static final Pattern MAY_BE_DATE =
+  /**
+   * The spellings of which every part is read as what it is. PostgreSQL takes many more, and would
+   * drop the end of 20260102-0001, or take that of 10:00-11:00 for an offset.
+   */
+  private static final Pattern WHOLE_DATE =
       Pattern.compile(
-          "(?=.*\\b\\d{4}(?!\\d))(?=.*[-/. ]).{8,}|\\d\\d?[-/ ][A-Za-z]{3}[-/ ]\\d\\d(?: .*)?");
+          """
+          (?:WEEKDAY)?(?:
+            (?:TIME[,\\x20]+)?DAY
+            | (?:DAY|\\d{8})(?:T|(?:[,:\\x20]+|\\x20at\\x20)(?!\\d\\d?:\\d\\d(?:-|\\x20-\\x20)))TIME
+            | MONTH\\x20+\\d\\d?\\x20TIME\\x20\\d{4}
+          )(?:\\x20(?:BC|AD))?"""
+              .replace("WEEKDAY", "(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\x20]+")
+              .replace(
+                  "DAY",
+                  """
+                  (?: \\d{4}-\\d\\d?-\\d\\d? | \\d{4}/\\d\\d?/\\d\\d? | \\d{4}[.\\x20]\\d\\d[.\\x20]\\d\\d
+                    | \\d\\d?[-/.\\x20]+\\d\\d?[-/.\\x20]+\\d{4} | \\d\\d?/\\d\\d?/\\d\\d
+                    | \\d\\d?[-/.\\x20]*MONTH[-/.,\\x20]*\\d{4} | \\d\\d?[-/\\x20]MONTH[-/\\x20]\\d\\d
+                    | MONTH[-/.\\x20]+\\d\\d?[-/.,\\x20]+\\d{4} | \\d{4}[-/.\\x20]MONTH[-/.\\x20]\\d\\d? )""")
+              .replace("MONTH", "[a-z]{3,9}")
+              .replace(
+                  "TIME",
+                  """
+                  \\d\\d?:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?(?:\\x20?[ap]m)?
+                  (?:\\x20*(?:[-+]\\d\\d?(?::?\\d\\d){0,2}|[a-z][-+/\\w]*))?"""),
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
   private static final Pattern ZONE =
       Pattern.compile(".*:\\d\\d(?:\\.\\d+)? *(?:[-+]\\d.*|(?![AaPp][Mm]$)[A-Za-z].*)");
   private static final int BIGINT_DIGITS = 18;
@@ -88,7 +114,7 @@ public final class TypeGuess {
       boolean whole = number.group(1) == null && number.group(2) == null;
       return whole && text.length() <= BIGINT_DIGITS ? SqlType.BIGINT : SqlType.NUMERIC;
     }
-    if (FieldParser.DECIMAL_COMMA.matcher(text).matches()) {
+    if (FieldParser.DECIMAL_COMMA.matcher(text).matches() && !CODE.matcher(text).matches()) {
       return SqlType.NUMERIC;
     }
     return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
@@ -101,6 +127,10 @@ public final class TypeGuess {
     return CODE.matcher(field).matches() || CharMatcher.anyOf("_xXoObB").matchesAnyOf(field);
   }
 
+  static boolean isWholeDate(String field) {
+    return WHOLE_DATE.matcher(field.strip()).matches();
+  }
+
   static boolean hasZone(String field) {
     return ZONE.matcher(field.strip()).matches();
   }
@@ -111,15 +141,12 @@ public final class TypeGuess {
     }
     String text = FieldParser.respelled(written);
     SqlType type = !text.contains(":") ? SqlType.DATE : IcebergTypes.timestamp(hasZone(text));
-    Matcher yearLast = FieldParser.YEAR_LAST.matcher(text);
-    // Whether day or month comes first is for the reader to settle, or to refuse.
-    String date =
-        yearLast.matches() && (text.contains("/") || yearLast.group(3).length() == 4)
-            ? "2000-01-01" + yearLast.group(4)
-            : text;
-    if (text.length() > MAX_DATE_LENGTH || !MAY_BE_DATE.matcher(date).matches()) {
+    if (text.length() > MAX_DATE_LENGTH || !isWholeDate(text)) {
       return SqlType.TEXT;
     }
+    // Whether day or month comes first is for the reader to settle, or to refuse.
+    String date = FieldParser.YEAR_LAST.matcher(text).replaceFirst("${before}1/1/2000${after}");
+
     try {
       TextFormat.parse(type, date, ZoneOffset.UTC);
       return type;

@@ -2,7 +2,6 @@ package dev.lanternfish.tables.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -18,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
@@ -51,7 +48,7 @@ public final class Unpacking {
           "an old or encrypted Excel workbook; save it as .xlsx or CSV",
               start("\\xD0\\xCF\\x11\\xE0"),
           "an OpenDocument file; save it as .xlsx or CSV", start(ZIP + ".{26}mimetype"),
-          "a tar archive; unpack it", start(".{257}ustar[\\x00 ]"),
+          "a tar archive; unpack it", start(".{257}ustar(  )?\\x00"),
           "a 7z or RAR archive; unpack it", start("7z\\xBC\\xAF|Rar!\\x1A"),
           "compressed with LZ4 or Snappy; unpack it",
               start("\\x04\\x22\\x4D\\x18|\\xFF\\x06\\x00\\x00sNaPpY"),
@@ -130,7 +127,7 @@ public final class Unpacking {
       }
       if (head.startsWith(ZIP)) {
         return Iterators.concat(
-            Iterators.transform(entries(input), entry -> unpack(entry, options, depth + 1)));
+            Iterators.transform(new ZipEntries(input), entry -> unpack(entry, options, depth + 1)));
       }
       InputStream expanded = expand(input, head);
       return expanded == null
@@ -155,7 +152,7 @@ public final class Unpacking {
   }
 
   /** Some decompressors throw unchecked exceptions, or ones with no message. */
-  private static InputStream reportingDamage(InputStream expanded) {
+  static InputStream reportingDamage(InputStream expanded) {
     return new FilterInputStream(expanded) {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
@@ -165,28 +162,6 @@ public final class Unpacking {
           throw e;
         } catch (IOException | RuntimeException e) {
           throw new IOException("the compressed data is damaged or cut off", e);
-        }
-      }
-    };
-  }
-
-  /** Without folders, and what macOS and Spark put beside the data. */
-  private static Iterator<Part> entries(InputStream input) {
-    ZipInputStream archive = new ZipInputStream(input, ISO_8859_1);
-    return new AbstractIterator<>() {
-      @Override
-      protected @Nullable Part computeNext() {
-        try {
-          for (ZipEntry entry = archive.getNextEntry();
-              entry != null;
-              entry = archive.getNextEntry()) {
-            if (!entry.isDirectory() && !("/" + entry.getName()).matches("(?s).*/[._].*")) {
-              return new Part(entry.getName(), reportingDamage(archive));
-            }
-          }
-          return endOfData();
-        } catch (IOException e) {
-          throw TextOptions.unreadable(e);
         }
       }
     };

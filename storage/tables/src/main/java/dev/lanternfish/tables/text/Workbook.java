@@ -62,7 +62,7 @@ final class Workbook {
             // The byte-order mark settles the encoding, and blank lines keep the rows' numbers.
             String before =
                 (lastRow == 0 ? "\uFEFF" : "")
-                    + "\n".repeat(Math.max(0, row.getRowNum() - lastRow - 1));
+                    + "\r\n".repeat(Math.max(0, row.getRowNum() - lastRow - 1));
             lastRow = row.getRowNum();
             String line =
                 reading(
@@ -71,7 +71,8 @@ final class Workbook {
                             .mapToObj(
                                 column ->
                                     row.getOptionalCell(column).map(Workbook::field).orElse(""))
-                            .collect(Collectors.joining(String.valueOf(delimiter), before, "\n")));
+                            .collect(
+                                Collectors.joining(String.valueOf(delimiter), before, "\r\n")));
             return new ByteArrayInputStream(line.getBytes(UTF_8));
           }
         };

@@ -1,0 +1,112 @@
+package dev.lanternfish.tables.text;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lanternfish.core.SqlException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Finds a file's delimiter from its first whole records. The comma comes first. */
+final class DelimiterGuess {
+  private static final String OTHERS = ";\t|";
+
+  /** Neither a decimal comma nor one in prose. */
+  private static final Pattern BARE_COMMA = Pattern.compile("\\D,\\S|,[^\\d\\s]");
+
+  /**
+   * The records as one delimiter parts them.
+   *
+   * @param width the allowed number of fields that most of the text has, or 0
+   * @param share the characters in records of that width
+   */
+  private record Fit(char delimiter, List<Line> lines, boolean complete, int width, int share) {
+    boolean isSteady() {
+      return complete && lines.stream().map(line -> line.fields().size()).distinct().count() == 1;
+    }
+
+    boolean fitsAll() {
+      return width > 0 && isSteady();
+    }
+
+    int firstWidth() {
+      return lines.isEmpty() ? 0 : lines.getFirst().fields().size();
+    }
+  }
+
+  private final CsvHead head;
+  private final CsvLines.Expected expected;
+  private final long skip;
+
+  DelimiterGuess(CsvHead head, CsvLines.Expected expected, long skip) {
+    this.head = head.wholeRecords();
+    this.expected = expected;
+    this.skip = skip;
+  }
+
+  char delimiter() {
+    Fit comma = fit(',');
+    List<Fit> others =
+        OTHERS.chars().filter(c -> c != head.quote()).mapToObj(c -> fit((char) c)).toList();
+    if (comma.fitsAll()) {
+      Optional<Fit> rival =
+          others.stream().filter(other -> other.fitsAll() && other.width > 1).findFirst();
+      if (expected.header() && comma.width > 1 && rival.isPresent()) {
+        throw doubt(comma, rival.get(), "commas also part the header and every row alike");
+      }
+      return ',';
+    }
+    Fit best =
+        others.stream()
+            .filter(other -> other.share > comma.share && partsMost(other))
+            .max(Comparator.comparingInt(Fit::share))
+            .orElse(comma);
+    boolean steadyCommas =
+        comma.isSteady() && (expected.header() || BARE_COMMA.matcher(head.text()).find());
+    // Any character that the file lacks would make each line one field.
+    boolean hidesHeader = expected.header() && best.width == 1;
+    if (best.delimiter != ',' && comma.firstWidth() > 1 && (steadyCommas || hidesHeader)) {
+      throw doubt(
+          comma,
+          best,
+          "commas part this line into "
+              + comma.firstWidth()
+              + " fields, which is not the number of columns");
+    }
+    return best.delimiter;
+  }
+
+  private boolean partsMost(Fit fit) {
+    long fitting = fit.lines.stream().filter(line -> line.fields().size() == fit.width).count();
+    return 2 * fitting >= fit.lines.size() || 2 * fit.share >= head.text().length();
+  }
+
+  private Fit fit(char delimiter) {
+    CsvHead.Parsed parsed = head.parse(delimiter, (_, _, field, _) -> field);
+    List<Line> lines =
+        parsed.lines().stream().filter(line -> line.number() > skip && !line.isBlank()).toList();
+    // Quotes do not count, since a wrong delimiter leaves them in the fields.
+    CharMatcher quote = CharMatcher.is(head.quote());
+    Multiset<Integer> shares = HashMultiset.create();
+    for (Line line : lines) {
+      int quotes = line.fields().stream().filter(Objects::nonNull).mapToInt(quote::countIn).sum();
+      shares.add(line.fields().size(), line.characters() - quotes);
+    }
+    int width =
+        shares.elementSet().stream()
+            .filter(expected.widths()::test)
+            .max(Comparator.comparingInt(shares::count))
+            .orElse(0);
+    return new Fit(delimiter, lines, parsed.complete(), width, shares.count(width));
+  }
+
+  private static SqlException doubt(Fit comma, Fit other, String reason) {
+    String name = other.delimiter == '\t' ? "\\t" : String.valueOf(other.delimiter);
+    return Line.malformed(
+        comma.lines.getFirst().number(),
+        "%s; give the option delimiter as ',' or as '%s'".formatted(reason, name));
+  }
+}

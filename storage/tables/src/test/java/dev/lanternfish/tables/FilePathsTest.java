@@ -1,0 +1,218 @@
+package dev.lanternfish.tables;
+
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.row;
+import static dev.lanternfish.tables.Warehouse.scanAll;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which files a path stands for, and in which version they are read. */
+class FilePathsTest extends FileReading {
+  @ParameterizedTest
+  @ValueSource(strings = {"id\n100\n200\n", "id\n3\n4\n", "id\n3\n"})
+  void aTextFileThatChangedSinceItWasFoundIsRefused(String next) throws IOException {
+    Path path = file("id\n1\n2\n");
+    FileTime written = Files.getLastModifiedTime(path);
+    ScanSource source = open("csv", path);
+    Files.setLastModifiedTime(file(next), written);
+
+    assertFails(
+        () -> warehouse.read(source),
+        SqlState.SERIALIZATION_FAILURE,
+        path.toString(),
+        "has changed");
+  }
+
+  @Test
+  void aFileThatChangesWhileItIsReadIsRefused() {
+    Scan scan = scanAll(open("csv", file("word\n" + ("a".repeat(99) + "\n").repeat(50_000))), null);
+    PageSource pages = warehouse.storage.open(scan, warehouse.storage.splits(scan).getFirst());
+    pages.next();
+    file("word\n" + ("b".repeat(99) + "\n").repeat(50_000));
+
+    assertFails(
+        () -> Warehouse.drain(pages, scan.types()), SqlState.SERIALIZATION_FAILURE, "has changed");
+  }
+
+  @Test
+  void aJobOfAnEarlierReleaseKnowsItsFilesBySizeAndTime() throws IOException {
+    Path path = file("id\n1\n");
+    var found = (ScanSource.Files) open("csv", path);
+    ScanSource.File file = found.files().getFirst();
+    var stored =
+        new ScanSource.Files(
+            found.name(),
+            found.columns(),
+            found.format(),
+            List.of(new ScanSource.File(file.uri(), file.bytes(), file.version())),
+            found.options());
+
+    assertThat(warehouse.read(stored)).containsExactly(row(1L));
+    Files.setLastModifiedTime(file("id\n2\n"), FileTime.fromMillis(1_000));
+    assertFails(() -> warehouse.read(stored), SqlState.SERIALIZATION_FAILURE, "has changed");
+  }
+
+  @Test
+  void aReplacedParquetFileIsNotReadThroughItsOldFooter() throws IOException {
+    Path path = parquet("x.parquet", SqlType.BIGINT, 1L);
+    FileTime written = Files.getLastModifiedTime(path);
+    ScanSource before = open("parquet", path);
+    Files.setLastModifiedTime(parquet("x.parquet", SqlType.BIGINT, 2L), written);
+
+    assertThat(read("parquet", path)).containsExactly("v", "2");
+    assertFails(() -> warehouse.read(before), SqlState.SERIALIZATION_FAILURE, "has changed");
+  }
+
+  private Path zip(String... names) throws IOException {
+    Path path = directory.resolve("archive.zip");
+    try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(path))) {
+      for (String name : names) {
+        archive.putNextEntry(new ZipEntry(name));
+        archive.write(("name\n" + name + "\n").getBytes(UTF_8));
+      }
+    }
+    return path;
+  }
+
+  @Test
+  void anArchiveLosesOnlyWhatIsNotData() throws IOException {
+    Path archive =
+        zip(
+            "./a.csv",
+            "_export.csv",
+            "../b.csv",
+            "_SUCCESS",
+            "__MACOSX/a.csv",
+            "./.DS_Store",
+            "t/_temporary/0/c.csv");
+
+    assertThat(read("csv", archive)).containsExactly("name", "./a.csv", "_export.csv", "../b.csv");
+  }
+
+  @Test
+  void anArchiveWithNothingToReadIsRefused() throws IOException {
+    String content = Files.readString(zip(".hidden.csv"), ISO_8859_1);
+
+    assertFails(() -> copyCsv(content, 1), SqlState.BAD_COPY_FILE_FORMAT, "hidden");
+  }
+
+  @Test
+  void anArchiveThatIsCutOffOrDamagedBetweenItsFilesIsRefused() throws IOException {
+    Path archive = zip("a.csv", "b.csv");
+    String whole = Files.readString(archive, ISO_8859_1);
+    int second = whole.indexOf("PK\3\4", 1);
+
+    for (String broken :
+        List.of(
+            whole.substring(0, second + 10),
+            whole.substring(0, second) + "?" + whole.substring(second + 1))) {
+      Files.writeString(archive, broken, ISO_8859_1);
+      assertFails(() -> read("csv", archive), SqlState.IO_ERROR, "damaged or cut off");
+    }
+  }
+
+  @Test
+  void aLinkToAMissingFileFailsOnlyThePatternsThatMatchIt() throws IOException {
+    parquet("a.parquet", SqlType.BIGINT, 1L);
+    Files.createSymbolicLink(directory.resolve("b.parquet"), Path.of("unmounted/b.parquet"));
+
+    assertFails(
+        () -> read("parquet", directory.resolve("*.parquet")),
+        SqlState.UNDEFINED_FILE,
+        "b.parquet");
+    assertThat(read("parquet", directory.resolve("a*"))).containsExactly("v", "1");
+  }
+
+  @Test
+  void aPartitionsFolderMayStartWithAnUnderscore() throws IOException {
+    parquet("_day=1/a.parquet", SqlType.BIGINT, 7L);
+    parquet("_temporary/a.parquet", SqlType.BIGINT, 8L);
+
+    assertThat(read("parquet", directory)).containsExactly("v|_day", "7|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"t/day=*/*.parquet", "t/day=1", "t/day=1/part-*", "t/part-*.parquet", "t/2026/01"})
+  void noPatternGetsRoundTheRefusalOfADeltaTable(String pattern) throws IOException {
+    for (String name :
+        List.of(
+            "t/day=1/part-0.parquet",
+            "t/part-0.parquet",
+            "t/2026/01/part-0.parquet",
+            "t/_delta_log/0.parquet")) {
+      parquet(name, SqlType.BIGINT, 1L);
+    }
+
+    assertFails(
+        () -> read("parquet", directory.resolve(pattern)), SqlState.FEATURE_NOT_SUPPORTED, "Delta");
+  }
+
+  @Test
+  void aFoldersMarkerIsNotTakenForTheFolder() {
+    ObjectStore store = warehouse.storage.store();
+    store.put("set/", new byte[0]);
+    store.put("set/a.csv", "id\n1\n".getBytes(UTF_8));
+
+    assertThat(warehouse.read(warehouse.files("csv", store.uri("set/")))).containsExactly(row(1L));
+  }
+
+  @Test
+  void aColumnOfNullsDoesNotWidenAnotherFilesType() throws IOException {
+    parquet("1.parquet", SqlType.DOUBLE, (Object) null);
+    parquet("2.parquet", SqlType.BIGINT, 1234567890123456L);
+    parquet("3.parquet", SqlType.DOUBLE, (Object) null);
+
+    assertThat(read("parquet", directory)).containsExactly("v", "NULL", "1234567890123456", "NULL");
+  }
+
+  private void export(Path path) {
+    try (ObjectStore.Upload out = warehouse.storage.writeFile(path.toString())) {
+      out.write("new".getBytes(UTF_8), 0, 3);
+      out.finish();
+    }
+  }
+
+  @Test
+  void anExportGoesThroughALinkAndKeepsTheFilesMode() throws IOException {
+    Path real =
+        Files.setPosixFilePermissions(file("old"), PosixFilePermissions.fromString("rw-r--r--"));
+    Path link = Files.createSymbolicLink(directory.resolve("latest"), real.getFileName());
+    Path dangling = Files.createSymbolicLink(directory.resolve("next"), Path.of("tomorrow"));
+
+    export(link);
+    export(dangling);
+
+    assertThat(List.of(link, dangling)).allMatch(Files::isSymbolicLink);
+    assertThat(real).hasContent("new");
+    assertThat(directory.resolve("tomorrow")).hasContent("new");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(real)))
+        .isEqualTo("rw-r--r--");
+  }
+
+  @Test
+  void anExportDoesNotReplaceAPipe() throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    assertFails(() -> export(pipe), SqlState.WRONG_OBJECT_TYPE, "not a regular file");
+  }
+}
