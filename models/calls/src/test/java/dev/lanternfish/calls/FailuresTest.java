@@ -30,9 +30,23 @@ class FailuresTest extends CallsFixture {
     for (int run = 1; run <= 2; run++) {
       Statement statement = statement();
       reasons.forEach(
-          (text, reason) -> assertThat(reason(statement.ask(summarize(), text))).isEqualTo(reason));
+          (text, reason) -> {
+            long before = gateway.stats().arrivals;
+            long triesBefore = gateway.stats().tag(text).arrivals;
+            assertThat(reason(statement.ask(summarize(), text + " [tag:" + text + "]")))
+                .isEqualTo(reason);
+            long requests = gateway.stats().arrivals - before;
+            if (text.equals("POISON") || text.equals("BLOCKEDROW")) {
+              // A refusal needs proof. A finished reply is its own.
+              assertThat(gateway.stats().tag(text).arrivals - triesBefore).isBetween(3L, 10L);
+              assertThat(requests).isLessThan(25);
+            } else {
+              assertThat(requests).isOne();
+            }
+          });
+      long before = gateway.stats().arrivals;
       assertAnswered(TEXTS, statement.askAll(summarize(), TEXTS));
-      assertThat(gateway.stats().arrivals).isEqualTo(300 + run * 5);
+      assertThat(gateway.stats().arrivals - before).isEqualTo(run == 1 ? 300 : 0);
     }
   }
 

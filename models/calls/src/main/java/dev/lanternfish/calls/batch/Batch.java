@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one request. A probe has none, and a text that no row can be blamed for. */
 final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier {
-  private static final byte[] PROBE_TEXT = "Reply with OK.".getBytes(UTF_8);
-
-  static final int PROBE_BYTES = PROBE_TEXT.length;
-
   /** The site that looks after it. */
   interface Listener {
     void sent(Batch batch, long now);
@@ -32,10 +28,14 @@ final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier 
   }
 
   final List<Call> calls;
+  final long textBytes;
   final int fullCap;
 
   /** Null unless it is a chat request of several rows. */
   @Nullable PackCheck check;
+
+  /** Sets a probe's text apart from all others, so that no cache can answer it. */
+  long nonce;
 
   long sentAt;
   long number;
@@ -50,12 +50,14 @@ final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier 
 
   Batch(
       List<Call> calls,
+      long textBytes,
       Prompt prompt,
       Load load,
       int fullCap,
       Tally.Purpose purpose,
       Listener listener) {
     this.calls = calls;
+    this.textBytes = textBytes;
     this.prompt = prompt;
     this.load = load;
     this.fullCap = fullCap;
@@ -72,7 +74,7 @@ final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier 
     return inherited;
   }
 
-  boolean hasLearnedCap() {
+  boolean hasLowerCap() {
     return load.cap() < fullCap;
   }
 
@@ -107,10 +109,15 @@ final class Batch extends Chain.Element<Batch> implements Request, Call.Carrier 
   }
 
   @Override
+  public boolean isExclusive() {
+    return calls.size() == 1 && calls.getFirst().crowdedOut;
+  }
+
+  @Override
   public List<byte[]> texts() {
     List<byte[]> texts = new ArrayList<>(calls.size());
     calls.forEach(call -> texts.add(call.text()));
-    return isProbe() ? List.of(PROBE_TEXT) : texts;
+    return isProbe() ? List.of(ProbeText.of(nonce, textBytes)) : texts;
   }
 
   @Override

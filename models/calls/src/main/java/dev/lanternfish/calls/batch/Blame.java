@@ -1,5 +1,12 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.Objects.requireNonNullElse;
+import com.google.common.collect.Maps;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -22,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What becomes of one site's calls that were not answered. A row that fails again rests until the
  * model has taken a later request, so an outage costs it nothing, and it fails only when {@link
- * Evidence} convicts it. The rule is the same whatever the status.
+ * Evidence} convicts it. The gateway's words may name the reason or spare a row, and never convict.
  */
 final class Blame {
   private static final long FIRST_REST = MILLISECONDS.toNanos(100);
@@ -30,77 +37,57 @@ final class Blame {
   /** Some gateways name a whole minute for a slot that is free in a moment. */
   private static final long LONGEST_BLIND_WAIT = SECONDS.toNanos(5);
 
-  private static final int ROWS_OF_A_SMALL_SITE = 100;
+  /** Long enough for the wait to count as an outage, and for that to end a query. */
+  private static final long CLEARED_FOR = SECONDS.toNanos(90);
+
   private static final int MOST_DOUBLINGS = 2;
-  private static final int STRIKES_FOR_A_REFUSAL = 3;
-  private static final int STRIKES_FOR_A_FAULT = 6;
 
   private final Loop loop;
   private final Calls calls;
   private final Evidence evidence;
+  private final Verdicts verdicts;
+  private final Consumer<SqlException> failStatement;
   private final Runnable onChange;
+  private final SizeTrials trials = new SizeTrials();
 
   /** Those that have rested, and wait for a sign that the model works. */
   private final SequencedSet<Call> unproven = new LinkedHashSet<>();
+
+  /** Those that have had the sign, and how many more requests must end before their next try. */
+  private final Map<Call, Integer> givingWay = new LinkedHashMap<>();
 
   private record Delayed(List<Call> calls, Evidence.Period since) {}
 
   private final Set<Delayed> delayed = new LinkedHashSet<>();
 
-  private record Verdict(Call call, Result.Failure failure) {}
-
-  private final Deque<Verdict> unheard = new ArrayDeque<>();
-  private long failedRows;
-  private boolean allCutOff = true;
-  private String lastFailure = "";
-
-  Blame(Loop loop, Calls calls, Evidence evidence, Runnable onChange) {
+  Blame(
+      Loop loop,
+      Calls calls,
+      Evidence evidence,
+      Verdicts verdicts,
+      Consumer<SqlException> failStatement,
+      Runnable onChange) {
     this.loop = loop;
     this.calls = calls;
     this.evidence = evidence;
+    this.verdicts = verdicts;
+    this.failStatement = failStatement;
     this.onChange = onChange;
   }
 
-  /**
-   * The gateway's own word that one of these inputs is bad. A batch is halved to find it. A small
-   * site believes it, since proof would cost more probes than it has rows. Says whether it is
-   * doubted.
-   */
-  boolean reject(List<Call> batch, Result.Failure failure, long now) {
-    if (batch.size() > 1) {
-      halve(batch);
-    } else if (evidence.rowsAsked() < ROWS_OF_A_SMALL_SITE || isSplit(batch.getFirst(), failure)) {
-      fail(batch.getFirst(), failure);
-    } else {
-      suspect(batch, failure, true, Duration.ZERO, now);
-      return true;
-    }
-    return false;
-  }
-
-  /** Whether the asker will only try again in parts, so that no row is lost. */
-  private static boolean isSplit(Call call, Result.Failure failure) {
-    Question question = call.prompt.question();
-    return failure.reason() == Answer.Reason.INPUT_TOO_LONG
-        && (question.splits() || question.function() == ModelFunction.AGGREGATE);
-  }
-
-  /** A failure that may be the inputs' fault. {@code refused} if it is not one that passes. */
-  void suspect(
-      List<Call> batch, Result.Failure charge, boolean refused, Duration retryAfter, long now) {
+  /** A failure that may be the inputs' fault. */
+  void suspect(List<Call> batch, Charge charge, Duration retryAfter, long now) {
     List<Call> idle = idle(batch);
     int failures = 0;
     for (Call call : idle) {
-      Evidence.Suspect suspect = evidence.failed(call.suspect, batch.size() == 1, now);
-      suspect.charge = charge;
-      suspect.fewestStrikes = refused ? STRIKES_FOR_A_REFUSAL : STRIKES_FOR_A_FAULT;
-      call.suspect = suspect;
-      failures = Math.max(failures, suspect.failures);
+      call.cap.failed();
+      call.suspect = evidenceOf(call).failed(call.suspect, charge, batch.size() == 1, now);
+      failures = Math.max(failures, call.suspect.failures);
     }
-    if (refused || failures > 1) {
+    if (charge.isRefusal() || failures > 1) {
       halve(batch);
     }
-    rest(idle, retryAfter, refused ? 0 : Math.clamp(failures - 1, 0, MOST_DOUBLINGS));
+    rest(idle, retryAfter, charge.isRefusal() ? 0 : Math.clamp(failures - 1, 0, MOST_DOUBLINGS));
   }
 
   /** A failure that says nothing about the inputs. */
@@ -119,9 +106,9 @@ final class Blame {
     }
   }
 
-  /** Whether rows are waiting out a long Retry-After that a later reply would end. */
-  boolean isDelaying() {
-    return !delayed.isEmpty();
+  /** Whether rows wait for another request of the site's, which may have to be a probe. */
+  boolean needsControl() {
+    return !unproven.isEmpty() || !givingWay.isEmpty() || !delayed.isEmpty();
   }
 
   /** The retry queues for a permit like any other request, so retries cannot make a storm. */
@@ -137,8 +124,42 @@ final class Blame {
         nanos);
   }
 
-  /** The model has taken a request that is later than any before. */
-  void reconsider() {
+  /** The model took the request, whatever it made of the inputs. */
+  void replied(Batch batch) {
+    int earlierFailures = 0;
+    for (Call call : batch.calls) {
+      earlierFailures = Math.max(earlierFailures, call.suspect == null ? 0 : call.suspect.failures);
+    }
+    boolean news = evidence.replied(batch.sentIn(), earlierFailures);
+    if (trials.replied(batch, earlierFailures) || news) {
+      reconsider();
+    }
+  }
+
+  /** A probe as long as a row on trial has failed. */
+  void longProbeFailed(Batch probe, long now) {
+    for (Call cleared : trials.probeFailed(probe)) {
+      forget(cleared);
+      cleared.suspect = null;
+      cleared.clearedUntil = now + CLEARED_FOR;
+      wake(cleared);
+    }
+    onChange.run();
+  }
+
+  /** Any request of the site's has ended, and has had its turn at a balancer. */
+  void requestEnded() {
+    if (!givingWay.isEmpty()) {
+      givingWay.replaceAll((_, turns) -> turns - 1);
+      for (Call call : List.copyOf(Maps.filterValues(givingWay, turns -> turns == 0).keySet())) {
+        givingWay.remove(call);
+        calls.retry(call);
+      }
+      onChange.run();
+    }
+  }
+
+  private void reconsider() {
     for (Iterator<Delayed> waits = delayed.iterator(); waits.hasNext(); ) {
       Delayed wait = waits.next();
       if (evidence.hasWorkedSince(wait.since())) {
@@ -156,17 +177,56 @@ final class Blame {
 
   /** A first failure is simply tried again, since most are chance and a probe is billed. */
   private void wake(Call call) {
-    if (call.state != Call.State.RESTING) {
+    if (call.state != Call.State.RESTING || givingWay.containsKey(call)) {
       return;
     }
+    Evidence own = evidenceOf(call);
     Evidence.Suspect suspect = call.suspect;
-    if (suspect != null && suspect.failures > 1 && !evidence.hasWorkedSince(suspect)) {
-      unproven.add(call);
-    } else if (suspect != null && evidence.convicts(suspect)) {
-      fail(call, requireNonNull(suspect.charge));
-    } else {
+    if (suspect == null || suspect.failures == 1) {
       calls.retry(call);
+    } else if (!own.hasWorkedSince(suspect)) {
+      unproven.add(call);
+    } else if (own.convicts(suspect)) {
+      convict(call, suspect.charge());
+    } else {
+      retryAfter(call, own.nextGap(suspect));
     }
+  }
+
+  private void retryAfter(Call call, int others) {
+    if (others == 0) {
+      calls.retry(call);
+    } else {
+      givingWay.put(call, others);
+    }
+  }
+
+  private void convict(Call call, Charge charge) {
+    if (charge.kind() == Charge.Kind.NO_CREDIT) {
+      var error =
+          new SqlException(
+              SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, charge.failure().message());
+      // That drops the site's calls, of which the caller is going through a list.
+      loop.execute(() -> failStatement.accept(error));
+    } else if (charge.mayBeForSize()
+        && call.textBytes() > ProbeText.USUAL_BYTES
+        && trials.evidenceOf(call) == null) {
+      trials.begin(call);
+      call.suspect = null;
+      calls.retry(call);
+    } else {
+      trials.end(call);
+      verdicts.fail(call, charge.failure());
+    }
+  }
+
+  private Evidence evidenceOf(Call call) {
+    return requireNonNullElse(trials.evidenceOf(call), evidence);
+  }
+
+  /** How long a probe must be to count for every row that rests. */
+  int controlBytes() {
+    return trials.longestResting();
   }
 
   /** The suspect that has waited longest for the model to take a later request. */
@@ -175,49 +235,13 @@ final class Blame {
   }
 
   void forget(Call call) {
-    if (call.suspect != null) {
-      unproven.remove(call);
-    }
+    unproven.remove(call);
+    givingWay.remove(call);
+    trials.end(call);
   }
 
-  /** The row fails, once the ledger has seen that the site's rows are not all failing. */
-  void fail(Call call, Result.Failure failure) {
-    if (call.state == Call.State.SENT || call.state == Call.State.RESTING) {
-      calls.move(call, Call.State.FAILED);
-      if (!isSplit(call, failure)) {
-        evidence.rowFailed(requireNonNull(call.askedIn));
-      }
-      unheard.add(new Verdict(call, failure));
-      failedRows++;
-      allCutOff &= failure.reason() == Answer.Reason.CUT_OFF;
-      lastFailure = failure.message();
-      onChange.run();
-    }
-  }
-
-  String lastFailure() {
-    return lastFailure;
-  }
-
-  boolean allCutOff() {
-    return allCutOff;
-  }
-
-  long failedRows() {
-    return failedRows;
-  }
-
-  /** Passes on the failures that the ledger has counted. */
-  void heard(long count) {
-    while (failedRows - unheard.size() < count) {
-      Verdict verdict = unheard.remove();
-      if (verdict.call().state == Call.State.FAILED) {
-        verdict.call().failed(verdict.failure());
-      }
-    }
-  }
-
-  private static void halve(List<Call> batch) {
+  /** Corners a bad input. */
+  static void halve(List<Call> batch) {
     batch.forEach(call -> call.groupLimit = Math.ceilDiv(batch.size(), 2));
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import java.util.function.Consumer;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
@@ -44,9 +45,7 @@ public abstract class Call extends Chain.Element<Call> {
   /** Its packed answer, which waits for comparison. */
   @Nullable Audit audit;
 
-  /** How often the model's context had no room for its cap. */
-  int capHalvings;
-
+  final OutputCap cap = new OutputCap();
   RemoteModel.@Nullable Split split;
   int ownRequests;
   int lostConnections;
@@ -55,8 +54,11 @@ public abstract class Call extends Chain.Element<Call> {
   /** Its request was given up for being slow, so the next one counts as a hedge. */
   boolean replacing;
 
-  /** A learned cap was too small for it. */
-  boolean needsFullCap;
+  /** A server had no room for it, perhaps only because of other open requests. */
+  boolean crowdedOut;
+
+  /** Until then it is taken to be failing for its size, like every request so long. */
+  long clearedUntil = Long.MIN_VALUE;
 
   protected Call(Prompt prompt) {
     this.prompt = prompt;
@@ -90,6 +92,9 @@ public abstract class Call extends Chain.Element<Call> {
 
   /** Even a call that is done passes its answer on, since it was paid for. */
   protected abstract void answered(Result.Value value, String servedBy);
+
+  /** Finds out whether an earlier run of any statement failed for this input. */
+  protected abstract void findEarlierFailure(Consumer<Boolean> found);
 
   protected abstract void failed(Result.Failure failure);
 

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.batch;
 
+import static java.util.Comparator.comparingInt;
+import java.util.Collections;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.gateway.provider.Result;
@@ -20,6 +24,9 @@ final class Evidence {
 
   /** A run of failed rows may have a few stragglers in it. */
   private static final double FAILED_SHARE_OF_A_RUN = 0.97;
+
+  private static final int GAPS_PER_FAILURE = 4;
+  private static final int LONGEST_GAP = 32;
 
   /** The requests sent in a stretch of time. Only later ones are linked, so old ones are freed. */
   static final class Period {
@@ -52,15 +59,20 @@ final class Evidence {
     /** Failures of requests that held only this row, with a reply to another between each two. */
     int strikes;
 
-    /** What becomes of it if it is blamed, and the fewest strikes for that. */
-    Result.@Nullable Failure charge;
+    private final Multiset<Charge> charges = LinkedHashMultiset.create(1);
 
-    int fewestStrikes;
+    /** How many other requests it lets go before its next try. */
+    private int gap;
 
     private Suspect(Period since) {
       this.since = since;
       lastStrikeIn = since;
       strikeBeforeIn = since;
+    }
+
+    /** The failure that it met most often, since any one may be another's doing. */
+    Charge charge() {
+      return Collections.max(charges.entrySet(), comparingInt(Multiset.Entry::getCount)).getElement();
     }
 
     long failedAt() {
@@ -71,8 +83,14 @@ final class Evidence {
   private Period current = new Period(-PERIOD);
   private Period lastValueIn = current;
   private long lastReplyStart = Long.MIN_VALUE;
-  private long rowsAsked;
   private long suspects;
+
+  /**
+   * @param otherSuspects those in other evidence, with which the chance of wrong blame is shared
+   */
+  Evidence(long otherSuspects) {
+    suspects = otherSuspects;
+  }
 
   Period periodOf(long now) {
     if (now - current.start >= PERIOD) {
@@ -84,11 +102,11 @@ final class Evidence {
 
   void asked(Period period) {
     period.rowsAsked++;
-    rowsAsked++;
   }
 
-  long rowsAsked() {
-    return rowsAsked;
+  /** The row has failed before, so it is in no run of failed rows, and breaks none. */
+  void excused(Period askedIn) {
+    askedIn.rowsAsked--;
   }
 
   /** The model took a request. Says whether that is news to any suspect. */
@@ -105,13 +123,14 @@ final class Evidence {
   }
 
   /** Notes one more failure of a row, or its first. */
-  Suspect failed(@Nullable Suspect known, boolean alone, long now) {
+  Suspect failed(@Nullable Suspect known, Charge charge, boolean alone, long now) {
     Suspect suspect = known == null ? new Suspect(periodOf(now)) : known;
     suspects += known == null ? 1 : 0;
     if (alone && (known == null || hasWorkedSince(known))) {
       suspect.strikes++;
     }
     suspect.failures++;
+    suspect.charges.add(charge);
     suspect.strikeBeforeIn = suspect.lastStrikeIn;
     suspect.lastStrikeIn = periodOf(now);
     return suspect;
@@ -138,7 +157,7 @@ final class Evidence {
     }
     Others lately = othersAfter(suspect.strikeBeforeIn);
     rates.add(lately.failures() / Math.max(1, lately.failures() + lately.replies()));
-    if (suspect.strikes < suspect.fewestStrikes) {
+    if (suspect.strikes < suspect.charge().fewestStrikes()) {
       return false;
     }
     Others all = othersAfter(suspect.since);
@@ -148,6 +167,19 @@ final class Evidence {
       chance *= Math.max(pooled, rates.get(strike - 1));
     }
     return chance * suspects < WRONG_BLAME;
+  }
+
+  /**
+   * How many other requests must go before the suspect's next try. A balancer takes its replicas in
+   * turn, so tries at a fixed distance from an answer could all meet a broken one. The distances
+   * sweep a range that grows with the share of other requests that are failing.
+   */
+  int nextGap(Suspect suspect) {
+    Others lately = othersAfter(suspect.strikeBeforeIn);
+    double longest = 1 + GAPS_PER_FAILURE * lately.failures() / Math.max(1, lately.replies());
+    int gap = suspect.gap;
+    suspect.gap = gap < Math.min(longest, LONGEST_GAP) ? gap + 1 : 0;
+    return gap;
   }
 
   private record Others(double replies, double failures) {}

@@ -29,11 +29,19 @@ final class Monitor {
     NEVER_ANSWERED
   }
 
+  /** A stretch in which rows were only told to wait, whatever became of probes. */
+  private record TurnedAway(long since, long last, String cause) {
+    boolean isOutage() {
+      return last - since > THROTTLED_IS_OUTAGE;
+    }
+  }
+
   final Breaker breaker = new Breaker();
   private final String statement;
   private final String gateway;
   private final Sender sender;
   private final Evidence evidence;
+  private final Calls calls;
   private long answers;
   private long replies;
   private Health.Check check = Health.Check.NONE;
@@ -41,10 +49,12 @@ final class Monitor {
   private History history = History.UNKNOWN;
   private OptionalLong throttledSince = OptionalLong.empty();
   private String throttleDetail = "";
+  private @Nullable TurnedAway turnedAway;
   private @Nullable String tooHeavy;
   private @Nullable String logged;
 
-  Monitor(String statement, Gateway gateway, Sender sender, Evidence evidence) {
+  Monitor(String statement, Gateway gateway, Sender sender, Evidence evidence, Calls calls) {
+    this.calls = calls;
     this.statement = statement;
     this.gateway = gateway.name();
     this.sender = sender;
@@ -52,10 +62,27 @@ final class Monitor {
   }
 
   /** The model took the request, whatever it made of the inputs. */
-  void replied(Batch batch) {
-    replies++;
+  void replied(Batch batch, long now) {
     breaker.replied(batch.number);
     throttledSince = OptionalLong.empty();
+    if (!batch.isProbe() || !calls.anyWaiting()) {
+      turnedAway = null;
+    }
+    if (turnedAway == null || !turnedAway.isOutage()) {
+      replies++;
+    } else {
+      breaker.delayProbe(now + THROTTLED_IS_TROUBLE);
+    }
+  }
+
+  /** Rows were made to wait, and that does not count against them. */
+  void rowsTurnedAway(String cause, long now) {
+    turnedAway = new TurnedAway(turnedAway == null ? now : turnedAway.since(), now, cause);
+  }
+
+  /** A row's try counted against it, so its wait will end. */
+  void rowsSuspected() {
+    turnedAway = null;
   }
 
   void gotValue(Evidence.Period askedIn) {
@@ -115,16 +142,16 @@ final class Monitor {
   }
 
   /**
-   * A site whose rows all fail is spared if its question has had answers before and a probe gets
-   * one now: it is then only retrying rows that cannot be answered.
+   * A site whose rows all fail is spared only if they may have failed before without leaving a mark,
+   * and a probe gets an answer now. Rows that have a mark put no site in doubt.
    */
-  void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> findEarlierAnswers) {
+  void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> mayHaveUnmarkedFailures) {
     if (!inDoubt) {
       check = Health.Check.NONE;
       awaitsValue = false;
     } else if (check == Health.Check.NONE && evidence.failedInARow() > 0) {
       check = Health.Check.RUNNING;
-      findEarlierAnswers.accept(
+      mayHaveUnmarkedFailures.accept(
           found -> {
             if (check == Health.Check.RUNNING) {
               awaitsValue = found;
@@ -144,11 +171,11 @@ final class Monitor {
     return answers > 0 || history != History.LOOKING;
   }
 
-  private Health.Standing standing(Blame blame) {
+  private Health.Standing standing(Verdicts verdicts) {
     if (answers > 0 || history != History.NEVER_ANSWERED) {
       return Health.Standing.SOUND;
     }
-    return blame.allCutOff() ? Health.Standing.ALWAYS_CUT_OFF : Health.Standing.NEVER_ANSWERED;
+    return verdicts.allCutOff() ? Health.Standing.ALWAYS_CUT_OFF : Health.Standing.NEVER_ANSWERED;
   }
 
   boolean awaitsValue() {
@@ -182,7 +209,10 @@ final class Monitor {
       return new Health.Trouble(Health.Kind.OUTAGE, gateway, tooHeavy, 0);
     }
     if (!isThrottled(now)) {
-      return null;
+      return turnedAway != null && turnedAway.isOutage()
+          ? new Health.Trouble(
+              Health.Kind.OUTAGE, gateway, "it keeps turning rows away: " + turnedAway.cause(), 0)
+          : null;
     }
     boolean endless = now - throttledSince.getAsLong() > THROTTLED_IS_OUTAGE;
     return new Health.Trouble(
@@ -192,7 +222,8 @@ final class Monitor {
         0);
   }
 
-  Health health(Blame blame, boolean waiting, long now) {
+  Health health(Verdicts verdicts, long now) {
+    boolean waiting = calls.anyWaiting() || awaitsValue;
     Health.Trouble trouble = waiting ? trouble(now) : null;
     String cause = trouble == null ? null : trouble.describe();
     if (cause != null && logged == null) {
@@ -202,11 +233,11 @@ final class Monitor {
     return new Health(
         answers,
         replies,
-        blame.failedRows(),
+        verdicts.failedRows(),
         evidence.failedInARow(),
-        blame.lastFailure(),
+        verdicts.lastFailure(),
         check,
-        standing(blame),
+        standing(verdicts),
         waiting && trouble == null ? sender.pace() : Pace.NO_CALLS,
         trouble);
   }

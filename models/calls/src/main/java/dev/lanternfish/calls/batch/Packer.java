@@ -44,8 +44,17 @@ final class Packer {
     return remote.groupLimit(model);
   }
 
-  Batch probe(Prompt prompt) {
-    return batch(List.of(), prompt, Batch.PROBE_BYTES, Tally.Purpose.RETRY);
+  /**
+   * Its cap is the least that a row is refused under, unless it must get a whole answer.
+   *
+   * @param bytes how long its text must be at least
+   */
+  Batch probe(Prompt prompt, int bytes, boolean needsValue) {
+    int length = Math.max(bytes, ProbeText.USUAL_BYTES);
+    int fullCap = prompt.fullCap(1, length);
+    Load load =
+        tokens.load(prompt, 1, length, false).cappedAt(needsValue ? fullCap : prompt.leastCap(length));
+    return new Batch(List.of(), length, prompt, load, fullCap, Tally.Purpose.RETRY, listener);
   }
 
   /** The first of the calls, and as many of the next as fit with it. */
@@ -79,22 +88,24 @@ final class Packer {
     long bytes = bytesBefore + next.textBytes();
     return bytes <= (model.kind() == Model.Kind.EMBEDDING ? EMBEDDING_BATCH_BYTES : PACK_BYTES)
         && next.groupLimit == first.groupLimit
-        && next.needsFullCap == first.needsFullCap
+        && next.cap.mayBeLearned() == first.cap.mayBeLearned()
         && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
         && weight(tokens.load(first.prompt, rows, bytes, mayCut(first)))
             <= heaviest / BATCHES_PER_MINUTE;
   }
 
   private Batch batch(List<Call> calls, Prompt prompt, long bytes, Tally.Purpose purpose) {
-    int rows = Math.max(1, calls.size());
-    Load load = tokens.load(prompt, rows, bytes, !calls.isEmpty() && mayCut(calls.getFirst()));
-    int fullCap =
-        prompt.fullCap(rows, bytes) >> (calls.size() == 1 ? calls.getFirst().capHalvings : 0);
-    return new Batch(calls, prompt, load.cappedAt(fullCap), fullCap, purpose, listener);
+    Call first = calls.getFirst();
+    Load load = tokens.load(prompt, calls.size(), bytes, mayCut(first));
+    int fullCap = prompt.fullCap(calls.size(), bytes);
+    if (calls.size() == 1) {
+      load = load.cappedAt(first.cap.within(prompt.leastCap(bytes), fullCap));
+    }
+    return new Batch(calls, bytes, prompt, load, fullCap, purpose, listener);
   }
 
   /** Under a LIMIT every request counts, so none is risked on a small cap. */
   private boolean mayCut(Call call) {
-    return !call.needsFullCap && !account.isUnderLimit();
+    return call.cap.mayBeLearned() && !account.isUnderLimit();
   }
 }

@@ -14,15 +14,15 @@ import java.util.List;
 
 /** Takes each ending of one site's requests to the calls, the evidence and the monitor. */
 final class Replies {
-  /** The least share of its prompt's tokens that a translation is worth trying in. */
-  private static final double SHORTEST_REWRITE = 0.7;
+  /** How often a row is sent while every request as long as it is failing. */
+  private static final Duration PAUSE_OF_A_CLEARED_ROW = Duration.ofSeconds(1);
 
   private final Tally tally;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
   private final TokenUse tokens;
   private final CheckedPacks packs;
-  private final Evidence evidence;
+  private final Verdicts verdicts;
   private final Monitor monitor;
   private final Blame blame;
   private final Runnable standDown;
@@ -33,7 +33,7 @@ final class Replies {
       RemoteModel.Habits habits,
       TokenUse tokens,
       CheckedPacks packs,
-      Evidence evidence,
+      Verdicts verdicts,
       Monitor monitor,
       Blame blame,
       Runnable standDown) {
@@ -42,7 +42,7 @@ final class Replies {
     this.habits = habits;
     this.tokens = tokens;
     this.packs = packs;
-    this.evidence = evidence;
+    this.verdicts = verdicts;
     this.monitor = monitor;
     this.blame = blame;
     this.standDown = standDown;
@@ -64,50 +64,91 @@ final class Replies {
   /** A call that is left as it was goes back to the head of the queue. */
   void ended(Batch batch, Outcome outcome, long now) {
     List<Call> calls = batch.calls;
+    blame.requestEnded();
     switch (outcome) {
       case Outcome.Answered _, Outcome.BadPack _ -> replied(batch, outcome, now);
       case Outcome.Reworded _ -> {}
       case Outcome.Throttled(Duration retryAfter, String detail) -> {
         monitor.throttled(batch, detail, now);
-        blame.delay(calls, retryAfter);
+        turnedAway(batch, "HTTP 429", retryAfter, now);
       }
-      case Outcome.BadInput(Result.Failure failure) when mayBeOurCap(batch, failure) ->
-          calls.getFirst().capHalvings++;
-      case Outcome.BadInput(Result.Failure failure) when !batch.isProbe() -> {
-        if (blame.reject(calls, failure, now)) {
-          monitor.refused(batch, failure.message(), "", now);
+      case Outcome _ when batch.isProbe() && batch.textBytes > ProbeText.USUAL_BYTES ->
+          blame.longProbeFailed(batch, now);
+      case Outcome.BadInput bad -> badInput(batch, bad, now);
+      case Outcome.TooManyInputs(int most) when calls.size() > 1 -> {
+        remote.refusedInputs(calls.size(), most);
+        // The limit is learned only for embeddings.
+        if (batch.check != null) {
+          Blame.halve(calls);
         }
       }
-      case Outcome.TooManyInputs(int most) when calls.size() > 1 ->
-          remote.refusedInputs(calls.size(), most);
-      case Outcome.BadInput(Result.Failure failure) -> refused(batch, failure.message(), "", now);
-      case Outcome.TooManyInputs _ -> refused(batch, "the gateway took no input", "", now);
-      case Outcome.Unexplained(SqlException error, String detail) ->
-          refused(batch, String.valueOf(error.getMessage()), detail, now);
-      case Outcome.Fatal(SqlException error, String detail) ->
-          refused(batch, String.valueOf(error.getMessage()), detail, now);
+      case Outcome.TooManyInputs _ ->
+          refused(batch, "the gateway took no input", "", Charge.Kind.REFUSAL, now);
+      case Outcome.Unexplained(SqlException error, String detail) -> {
+        if (!lowersCap(batch)) {
+          refused(batch, String.valueOf(error.getMessage()), detail, Charge.Kind.REFUSAL, now);
+        }
+      }
+      case Outcome.Fatal(SqlException error, String detail, boolean unpaid) -> {
+        Charge.Kind kind = unpaid ? Charge.Kind.NO_CREDIT : Charge.Kind.DENIAL;
+        refused(batch, String.valueOf(error.getMessage()), detail, kind, now);
+      }
       case Outcome.Oversized(Duration retryAfter) -> {
         String cause = "the request is too large for the gateway's token limit (HTTP 429)";
         monitor.faulted(batch, cause, "", now);
-        blame.suspect(
-            calls, new Result.Failure(Reason.INPUT_TOO_LONG, cause), true, retryAfter, now);
+        var failure = new Result.Failure(Reason.INPUT_TOO_LONG, cause);
+        suspect(batch, new Charge(failure, Charge.Kind.REFUSAL), cause, retryAfter, now);
       }
-      case Outcome.Transient fault -> {
-        monitor.faulted(batch, fault.cause(), fault.detail(), now);
-        String message = "the call kept failing while others were answered: " + fault.cause();
-        var charge = new Result.Failure(Reason.ATTEMPTS_USED_UP, message);
-        blame.suspect(calls, charge, false, fault.retryAfter(), now);
-      }
+      case Outcome.Transient fault -> faulted(batch, fault, now);
     }
   }
 
   void lost(Batch batch, String cause, long now) {
+    blame.requestEnded();
     monitor.faulted(batch, cause, "", now);
     batch.calls.forEach(call -> call.lostConnections++);
-    blame.delay(batch.calls, Duration.ZERO);
+    turnedAway(batch, cause, Duration.ZERO, now);
   }
 
-  private void refused(Batch batch, String cause, String detail, long now) {
+  /** Only a text that is then asked about in parts is failed on the gateway's word alone. */
+  private void badInput(Batch batch, Outcome.BadInput bad, long now) {
+    Result.Failure failure = bad.failure();
+    if (batch.isProbe()) {
+      refused(batch, failure.message(), "", Charge.Kind.REFUSAL, now);
+      return;
+    }
+    Call call = batch.calls.getFirst();
+    boolean tooLong = failure.reason() == Reason.INPUT_TOO_LONG;
+    if (batch.calls.size() > 1) {
+      Blame.halve(batch.calls);
+    } else if (bad.mayBeCrowded() && !call.crowdedOut) {
+      call.crowdedOut = true;
+    } else if (tooLong && lowersCap(batch)) {
+      return;
+    } else if (tooLong && Verdicts.willBeHalved(call, failure)) {
+      verdicts.fail(call, failure);
+    } else {
+      monitor.refused(batch, failure.message(), "", now);
+      suspect(batch, new Charge(failure, Charge.Kind.REFUSAL), failure.message(), Duration.ZERO, now);
+    }
+  }
+
+  /** A gateway that names a wait expects to take the request then. */
+  private void faulted(Batch batch, Outcome.Transient fault, long now) {
+    monitor.faulted(batch, fault.cause(), fault.detail(), now);
+    if (!fault.retryAfter().isZero()) {
+      turnedAway(batch, fault.cause(), fault.retryAfter(), now);
+      return;
+    }
+    String message = "the call kept failing while others were answered: " + fault.cause();
+    var charge =
+        new Charge(
+            new Result.Failure(Reason.ATTEMPTS_USED_UP, message),
+            fault.overloaded() ? Charge.Kind.OVERLOAD : Charge.Kind.FAULT);
+    suspect(batch, charge, fault.cause(), Duration.ZERO, now);
+  }
+
+  private void refused(Batch batch, String cause, String detail, Charge.Kind kind, long now) {
     if (monitor.refused(batch, cause, detail, now)) {
       standDown.run();
     }
@@ -115,33 +156,58 @@ final class Replies {
       RemoteModel.Split split = remote.new Split(batch.calls.size());
       batch.calls.forEach(call -> call.split = split);
     }
-    var charge = new Result.Failure(Reason.INVALID_INPUT, cause);
-    blame.suspect(batch.calls, charge, true, Duration.ZERO, now);
+    var failure = new Result.Failure(Reason.INVALID_INPUT, cause);
+    suspect(batch, new Charge(failure, kind), cause, Duration.ZERO, now);
+  }
+
+  private void suspect(Batch batch, Charge charge, String cause, Duration retryAfter, long now) {
+    if (batch.isProbe()) {
+      return;
+    }
+    if (charge.mayBeForSize() && now < batch.calls.getFirst().clearedUntil) {
+      turnedAway(batch, cause, PAUSE_OF_A_CLEARED_ROW, now);
+    } else {
+      monitor.rowsSuspected();
+      blame.suspect(batch.calls, charge, retryAfter, now);
+    }
+  }
+
+  private void turnedAway(Batch batch, String cause, Duration retryAfter, long now) {
+    if (!batch.isProbe()) {
+      monitor.rowsTurnedAway(cause, now);
+      blame.delay(batch.calls, retryAfter);
+    }
+  }
+
+  /** Says whether the request goes again under a lower cap, since ours may be what was refused. */
+  private static boolean lowersCap(Batch batch) {
+    return batch.calls.size() == 1
+        && batch
+            .calls
+            .getFirst()
+            .cap
+            .tryLower(batch.prompt().leastCap(batch.textBytes), batch.fullCap);
   }
 
   private void replied(Batch batch, Outcome outcome, long now) {
-    int earlierFailures = 0;
-    for (Call call : batch.calls) {
-      earlierFailures = Math.max(earlierFailures, call.suspect == null ? 0 : call.suspect.failures);
-    }
-    monitor.replied(batch);
-    boolean news = evidence.replied(batch.sentIn(), earlierFailures);
-    if (isCutShort(batch, outcome)) {
-      batch.calls.forEach(call -> call.needsFullCap = true);
+    monitor.replied(batch, now);
+    if (batch.isProbe()) {
+      monitor.probed(
+          batch,
+          outcome instanceof Outcome.Answered answered
+              && answered.results().getFirst() instanceof Result.Value);
+    } else if (isCutShort(batch, outcome)) {
+      batch.calls.forEach(call -> call.cap.cutOffAt(batch.load().cap()));
     } else if (!(outcome instanceof Outcome.Answered answered)) {
       batch.calls.forEach(call -> call.groupLimit = 1);
       requireNonNull(batch.check).replied(false);
-    } else if (batch.isProbe()) {
-      monitor.probed(batch, answered.results().getFirst() instanceof Result.Value);
     } else {
       tally.took(now - batch.sentAt);
       habits.took(now - batch.sentAt);
       tokens.observe(batch.load(), batch.calls.size(), batch.fullCap, answered.usage());
       deliver(batch, answered);
     }
-    if (news) {
-      blame.reconsider();
-    }
+    blame.replied(batch);
   }
 
   private void deliver(Batch batch, Outcome.Answered answered) {
@@ -160,23 +226,14 @@ final class Replies {
           }
           call.answered(value, answered.servedBy());
         }
-        case Result.Failure failure -> blame.fail(call, failure);
+        case Result.Failure failure -> verdicts.fail(call, failure);
       }
     }
   }
 
-  /** A context holds the prompt and the cap, and a cap that grows with the text is generous. */
-  private static boolean mayBeOurCap(Batch batch, Result.Failure failure) {
-    return failure.reason() == Reason.INPUT_TOO_LONG
-        && batch.calls.size() == 1
-        && batch.prompt().question().size().tokensPerTextByte() > 0
-        && batch.prompt().model().maxOutputTokens() == 0
-        && batch.fullCap / 2 > batch.load().nominalInput() * SHORTEST_REWRITE;
-  }
-
   /** A reply that fills a cap of our own choosing may not be the whole answer, whatever it says. */
   private static boolean isCutShort(Batch batch, Outcome outcome) {
-    return batch.hasLearnedCap()
+    return batch.hasLowerCap()
         && (outcome.usage().outputTokens() >= batch.load().cap()
             || !(outcome instanceof Outcome.Answered answered)
             || (answered.results().getFirst() instanceof Result.Failure failure

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Quota;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -33,6 +36,10 @@ public final class SiteQueue {
   /** How long an open request may take to prove that the model works, at least. */
   private static final long PROOF_PATIENCE = SECONDS.toNanos(1);
 
+  private static final Result.Failure OVER_THE_TOKEN_LIMIT =
+      new Result.Failure(
+          Answer.Reason.INPUT_TOO_LONG, "the input is longer than the gateway's tokens_per_minute");
+
   /** What the queue needs of the statement's other parts. */
   public interface Host {
     /** Whether its open requests are all that the statement waits for here. */
@@ -43,6 +50,9 @@ public final class SiteQueue {
 
     /** Finds out whether the question has been answered before, for any statement. */
     void findEarlierAnswers(Prompt prompt, Consumer<Boolean> found);
+
+    /** Finds out whether it had answers at a time when a row that failed could leave no mark. */
+    void mayHaveUnmarkedFailures(Prompt prompt, Consumer<Boolean> found);
 
     /** The gateway is down, so the site's calls should go to the model's fallback. */
     void failOver();
@@ -60,7 +70,8 @@ public final class SiteQueue {
   private final Host host;
   private final Calls calls = new Calls();
   private final Chain<Batch> open = new Chain<>();
-  private final Evidence evidence = new Evidence();
+  private final Evidence evidence = new Evidence(0);
+  private final Verdicts verdicts = new Verdicts(calls, evidence, this::blameChanged);
   private final Requests requests = new Requests();
   private final Monitor monitor;
   private final Blame blame;
@@ -88,8 +99,8 @@ public final class SiteQueue {
     tally = account.tally(site);
     habits = remote.habits(site.function());
     TokenUse tokens = new TokenUse(model, habits);
-    monitor = new Monitor(account.statement().id(), model.gateway(), sender, evidence);
-    blame = new Blame(loop, calls, evidence, this::blameChanged);
+    monitor = new Monitor(account.statement().id(), model.gateway(), sender, evidence, calls);
+    blame = new Blame(loop, calls, evidence, verdicts, host::fail, this::blameChanged);
     stragglers = new Stragglers(tally);
     packs = new CheckedPacks(site, remote, account, loop.random());
     packer = new Packer(model, remote, tokens, packs, account, requests);
@@ -100,7 +111,7 @@ public final class SiteQueue {
             habits,
             tokens,
             packs,
-            evidence,
+            verdicts,
             monitor,
             blame,
             () -> sender.standDown(requests));
@@ -180,7 +191,7 @@ public final class SiteQueue {
 
   /** The ledger has spoken, or the lease has become valid. */
   public void resume() {
-    monitor.doubt(tally.isInDoubt(), this::findEarlierAnswers);
+    monitor.doubt(tally.isInDoubt(), found -> host.mayHaveUnmarkedFailures(probePrompt(), found));
     passOnFailures();
     offer(loop.nanos());
   }
@@ -189,7 +200,7 @@ public final class SiteQueue {
   private void passOnFailures() {
     if (!calls.failed.isEmpty()
         && (!account.statement().job() || monitor.knowsStanding(this::findEarlierAnswers))) {
-      blame.heard(tally.failedRowsHeard());
+      verdicts.heard(tally.failedRowsHeard());
     }
   }
 
@@ -220,7 +231,7 @@ public final class SiteQueue {
 
   private Health health() {
     long now = loop.nanos();
-    Health health = monitor.health(blame, calls.anyWaiting(), now);
+    Health health = monitor.health(verdicts, now);
     return closed || isFailingOver(now) ? health.retired() : health;
   }
 
@@ -251,7 +262,7 @@ public final class SiteQueue {
   private boolean isProbeDue(long now) {
     Evidence.Suspect suspect = blame.awaitingProof();
     boolean proof =
-        (suspect != null || blame.isDelaying()) && (backlog() == 0 || monitor.isTooHeavy());
+        blame.needsControl() && (backlog() == 0 || monitor.isTooHeavy());
     // Calls that have gone to the fallback come back only once a probe is answered.
     boolean recovery =
         (calls.anyWaiting() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
@@ -318,6 +329,10 @@ public final class SiteQueue {
     }
     Batch batch = packer.pack(calls.queued, purposeOf(first), heaviest);
     long weight = packer.weight(batch.load());
+    if (weight > heaviest && isOverWholeLimit(batch, heaviest)) {
+      verdicts.fail(first, OVER_THE_TOKEN_LIMIT);
+      return null;
+    }
     if (weight > heaviest) {
       monitor.tooHeavy(weight);
       calls.move(first, Call.State.QUEUED);
@@ -325,6 +340,14 @@ public final class SiteQueue {
     }
     monitor.fits();
     return batch;
+  }
+
+  /** Whether the text alone passes a minute's tokens, under a limit that other requests fit in. */
+  private boolean isOverWholeLimit(Batch batch, long heaviest) {
+    long limit = model.gateway().quota().tokensPerMinute();
+    return limit != Quota.NONE
+        && batch.load().nominalInput() > limit
+        && packer.weight(packer.probe(batch.prompt(), 0, false).load()) <= heaviest;
   }
 
   private Tally.Purpose purposeOf(Call first) {
@@ -354,7 +377,8 @@ public final class SiteQueue {
     @Override
     public @Nullable Request next(long now, long heaviest) {
       if (isProbeDue(now)) {
-        Batch probe = packer.probe(probePrompt());
+        Batch probe = packer.probe(probePrompt(), monitor.breaker.isOpen() ? 0 : blame.controlBytes(), monitor.awaitsValue());
+        probe.nonce = loop.random().nextLong();
         if (packer.weight(probe.load()) <= heaviest) {
           return probe;
         }

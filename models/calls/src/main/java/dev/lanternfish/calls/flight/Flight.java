@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -91,7 +92,7 @@ final class Flight {
 
   Interest join(Site site, Prompt prompt, Waiter waiter) {
     checkState(!over, "an ask joined a flight that is over");
-    Interest interest = interestOf(site);
+    Interest interest = interestOf(site, prompt);
     if (interest == null) {
       interest = new Interest(site, prompt);
       interests.add(interest);
@@ -107,9 +108,10 @@ final class Flight {
     return interest;
   }
 
-  private @Nullable Interest interestOf(Site site) {
+  /** Rows of one site can name different caps, which the key leaves out. */
+  private @Nullable Interest interestOf(Site site, Prompt prompt) {
     for (Interest interest : interests) {
-      if (interest.site == site) {
+      if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
         return interest;
       }
     }
@@ -156,6 +158,7 @@ final class Flight {
   final class Interest extends Call implements Outcomes.Reader {
     private final Site site;
     private final Chain<Waiter> waiters = new Chain<>();
+    private boolean failedBefore;
 
     private Interest(Site site, Prompt prompt) {
       super(prompt);
@@ -328,8 +331,23 @@ final class Flight {
     }
 
     @Override
+    protected void findEarlierFailure(Consumer<Boolean> found) {
+      site.outcomes()
+          .findEarlierFailure(
+              key,
+              marked -> {
+                failedBefore = marked;
+                found.accept(marked);
+              });
+    }
+
+    /** Only a question that has had answers shows that a failure is the row's own. */
+    @Override
     protected void failed(Result.Failure failure) {
       site.outcomes().store(key, prompt().question(), failure);
+      if (failedBefore || precedent().exists()) {
+        site.outcomes().markFailed(key);
+      }
       for (Interest interest : List.copyOf(interests)) {
         if (interest.site.share() == site.share()
             && interest.prompt().question().equals(prompt().question())) {

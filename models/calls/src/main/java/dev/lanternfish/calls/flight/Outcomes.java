@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import java.util.Objects;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
@@ -41,6 +42,11 @@ final class Outcomes implements Flusher.Flushable {
   private static final int FIRST_SEARCHES = 256;
   private static final int MOST_SEARCHES = 16_384;
   private static final byte[] MARK = {1};
+  private static final long FAILED_INPUT = Deal.hash("failed input");
+
+  /** Added to the name of a question's mark by releases that also mark failed inputs. */
+  private static final long FAILURES_MARKED = 1;
+
   private static final Result NOT_STORED =
       new Result.Failure(Answer.Reason.NOT_STORED, "model_cache is 'only'");
 
@@ -215,7 +221,7 @@ final class Outcomes implements Flusher.Flushable {
   private void keep(CallKey key, Question question, Result.Value value, boolean mark) {
     put(key, value.bytes());
     if (mark) {
-      put(CallKey.inShard(key.shard(), markOf(question)), MARK);
+      put(CallKey.inShard(key.shard(), markOf(question) + FAILURES_MARKED), MARK);
     }
   }
 
@@ -228,23 +234,52 @@ final class Outcomes implements Flusher.Flushable {
     put(failureKey(key, question), Json.write(failure));
   }
 
+  /** Leaves word for later statements that the input has failed. */
+  void markFailed(CallKey key) {
+    put(key.derive(FAILED_INPUT), MARK);
+  }
+
+  void findEarlierFailure(CallKey key, Consumer<Boolean> listener) {
+    get(key.derive(FAILED_INPUT), mark -> listener.accept(mark != null));
+  }
+
   /** Whether any statement has had a value for the question, as far as these shards know. */
   void findEarlierAnswers(Question question, int[] shards, Consumer<Boolean> listener) {
-    if (shards.length == 0) {
-      listener.accept(false);
-      return;
-    }
     long mark = markOf(question);
-    List<Boolean> found = new ArrayList<>();
+    findMarks(shards, new long[] {mark, mark + FAILURES_MARKED}, found -> listener.accept(!found.isEmpty()));
+  }
+
+  /** Whether the question's earlier values are all from a release that marked no failed input. */
+  void findOnlyUnmarkedRuns(Question question, int[] shards, Consumer<Boolean> listener) {
+    long mark = markOf(question);
+    findMarks(
+        shards,
+        new long[] {mark + FAILURES_MARKED},
+        recent -> {
+          if (recent.stream().anyMatch(each -> each.writer() != writer)) {
+            listener.accept(false);
+          } else {
+            findMarks(shards, new long[] {mark}, old -> listener.accept(!old.isEmpty()));
+          }
+        });
+  }
+
+  private void findMarks(int[] shards, long[] names, Consumer<List<Stored>> listener) {
+    List<@Nullable Stored> found = new ArrayList<>();
+    if (shards.length == 0) {
+      listener.accept(List.of());
+    }
     for (int shard : shards) {
-      get(
-          CallKey.inShard(shard, mark),
-          stored -> {
-            found.add(stored != null);
-            if (found.size() == shards.length) {
-              listener.accept(found.contains(true));
-            }
-          });
+      for (long name : names) {
+        get(
+            CallKey.inShard(shard, name),
+            stored -> {
+              found.add(stored);
+              if (found.size() == shards.length * names.length) {
+                listener.accept(found.stream().filter(Objects::nonNull).toList());
+              }
+            });
+      }
     }
   }
 
@@ -253,7 +288,8 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   private CallKey failureKey(CallKey key, Question question) {
-    return key.derive(run + question.size().tokens());
+    Question.Size size = question.size();
+    return key.derive(size.requested() ? run - size.tokens() : run + size.tokens());
   }
 
   private void put(CallKey key, byte[] value) {

@@ -159,15 +159,28 @@ final class OwnedStatement implements Account.Spender {
     public void findEarlierAnswers(Prompt prompt, Consumer<Boolean> found) {
       if (precedent.exists()) {
         found.accept(true);
-        return;
+      } else {
+        stored.findEarlierAnswers(prompt.question(), ownedShards(), found);
       }
+    }
+
+    /** A sample's key is its statement's own, so no later one can find its mark. */
+    @Override
+    public void mayHaveUnmarkedFailures(Prompt prompt, Consumer<Boolean> found) {
+      if (site.model().reuseAnswers()) {
+        stored.findOnlyUnmarkedRuns(prompt.question(), ownedShards(), found);
+      } else {
+        findEarlierAnswers(prompt, found);
+      }
+    }
+
+    private int[] ownedShards() {
       Peer self = services.membership().self().peer();
       Optional<Deal> deal = services.membership().deal(site.model().gateway().name());
-      int[] owned =
+      return
           IntStream.range(0, Deal.SHARDS)
               .filter(shard -> deal.isPresent() && deal.get().owner(shard).equals(self))
               .toArray();
-      stored.findEarlierAnswers(prompt.question(), owned, found);
     }
 
     @Override

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupReduction {
   private static final int MOST_LEVELS = 32;
-  private static final int SHORTEST_PIECE = 256;
 
   private final Function<Slice, CompletableFuture<Answer>> ask;
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
@@ -104,8 +103,8 @@ final class GroupReduction {
                 return completedFuture(List.of((String) partial));
               }
               if (answer instanceof Answer.RowFailure failure
-                  && failure.reason() == Answer.Reason.INPUT_TOO_LONG
-                  && (chunk.size() > 1 || String.join("", chunk).length() >= 2 * SHORTEST_PIECE)) {
+                  && Chunking.halvingMayHelp(failure.reason())
+                  && (chunk.size() > 1 || Chunking.canBeHalved(chunk.getFirst()))) {
                 return answers(halves(chunk));
               }
               result.complete(answer);

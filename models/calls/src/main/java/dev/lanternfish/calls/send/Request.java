@@ -17,6 +17,9 @@ public interface Request {
   /** Whether it needs a connection that carries nothing else. */
   boolean isIsolated();
 
+  /** Whether it must be the only request that this worker has open at the gateway. */
+  boolean isExclusive();
+
   /** May read the disk, so it is asked only once the request has its permit. */
   List<byte[]> texts();
 

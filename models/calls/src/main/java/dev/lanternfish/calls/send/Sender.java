@@ -60,6 +60,8 @@ public final class Sender {
   private long slotFreedAt = LONG_AGO;
   private long answeredAt = LONG_AGO;
   private long latestAnsweredSentAt = LONG_AGO;
+  private int open;
+  private boolean lastWasExclusive;
   private boolean pumpScheduled;
   private boolean lacksPermits;
   private boolean ticking;
@@ -218,6 +220,9 @@ public final class Sender {
       }
       return Step.SKIP_SOURCE;
     }
+    if (open > 0 && (lastWasExclusive || request.isExclusive())) {
+      return Step.WAIT;
+    }
     if (!transmitter.ready(1 + source.waiting(), request.isIsolated())) {
       return request.isIsolated() ? Step.SKIP_SOURCE : Step.WAIT;
     }
@@ -240,6 +245,8 @@ public final class Sender {
     unwrittenSince = unwritten.isEmpty() ? now : unwrittenSince;
     unwritten.add(account);
     lastSentAt = now;
+    open++;
+    lastWasExclusive = request.isExclusive();
     queue.served(source, request.load().share(quota));
     meters.sent(request.purpose());
     new Attempt(request, permit, worstCase, encoded.decoder(), observer, now)
@@ -300,6 +307,7 @@ public final class Sender {
 
     @Override
     public void ended() {
+      open--;
       meters.ended();
     }
   }

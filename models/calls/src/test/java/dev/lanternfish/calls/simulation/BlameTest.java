@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import java.util.stream.Stream;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -215,7 +216,7 @@ class BlameTest extends Simulated {
   void lastNightsFailedRowsMayFailAgain() {
     assertThat(world.job(rows("REFUSED", 500)).finish().error).hasMessageContaining("in a row");
 
-    world.job(rows("row", 10)).finish().assertRight();
+    world.job(amongGoodRows(rows("REFUSED", 500))).finish().assertRight();
     world.job(rows("REFUSED", 500)).finish().assertRight();
   }
 
@@ -229,12 +230,21 @@ class BlameTest extends Simulated {
 
   @Test
   void failedRowsOfAStatementsSecondQuestionMayFailAgain() {
-    translateAfterwards(world.job(rows("row", 100)), rows("row", 100)).finish().assertRight();
+    translateAfterwards(world.job(rows("row", 100)), amongGoodRows(rows("REFUSED", 500)))
+        .finish()
+        .assertRight();
 
     Run retry = world.job(rows("REFUSED", 500));
     retry.function = ModelFunction.TRANSLATE;
     retry.arguments = List.of("French");
     retry.finish().assertRight();
+  }
+
+  private static List<String> amongGoodRows(List<String> bad) {
+    return IntStream.range(0, bad.size())
+        .boxed()
+        .flatMap(i -> Stream.of("row " + i, bad.get(i)))
+        .toList();
   }
 
   /** Gives the job a second site, which asks once the first has all its answers. */

@@ -177,6 +177,10 @@ final class Run {
     return this;
   }
 
+  CompletableFuture<Answer> askWithCap(int site, String text, long maxTokens) {
+    return caller.ask(site(site), List.of(Slices.utf8Slice(text), "max_tokens", maxTokens), 0);
+  }
+
   void cancel() {
     end(new CancellationException());
   }

@@ -62,7 +62,11 @@ final class Service {
     }
 
     boolean isProbe() {
-      return texts.getFirst().equals("Reply with OK.");
+      return texts.getFirst().startsWith("Reply with OK.");
+    }
+
+    int bytes() {
+      return texts.stream().mapToInt(String::length).sum();
     }
 
     boolean wasRead() {
@@ -78,6 +82,16 @@ final class Service {
   double failShare;
   int failStatus = 500;
   Duration retryAfter = Duration.ZERO;
+  String refusalWords = "Not today.";
+
+  /** The status of a request that nothing else fails. */
+  ToIntFunction<Arrival> rule = _ -> 200;
+
+  /** The share of answers that have no content and no finish reason. */
+  double blankShare;
+
+  /** What the model writes before each answer. */
+  String thought = "";
 
   /** The share that fail with a 500 when their answer is due, however long that took. */
   double lateFailShare;
@@ -138,7 +152,7 @@ final class Service {
         return text.startsWith("LONG") ? 413 : HANG_UP;
       }
     }
-    return arrival.texts.size() > mostInputs ? 400 : 200;
+    return arrival.texts.size() > mostInputs ? 400 : rule.applyAsInt(arrival);
   }
 
   private static List<String> textsOf(JsonNode request) {
@@ -168,6 +182,9 @@ final class Service {
 
   private Map<String, Object> chat(Arrival arrival, List<String> ids) {
     List<String> texts = arrival.texts;
+    if (blankShare > 0 && time.random.nextDouble() < blankShare) {
+      return Map.of("choices", List.of(Map.of("message", Map.of("content", ""))));
+    }
     int length = texts.stream().mapToInt(answerTokens).sum();
     boolean cut =
         cutsEveryAnswer
@@ -185,7 +202,7 @@ final class Service {
     Object message =
         texts.stream().anyMatch(text -> text.startsWith("REFUSED"))
             ? Map.of("refusal", "no")
-            : Map.of("content", cut ? content.substring(0, 3) : content);
+            : Map.of("content", thought + (cut ? content.substring(0, 3) : content));
     return Map.of(
         "choices", List.of(Map.of("message", message, "finish_reason", cut ? "length" : "stop")));
   }
@@ -240,7 +257,7 @@ final class Service {
       byte[] body =
           arrival.status == 200
               ? answer(arrival, request)
-              : Json.write(Map.of("error", Map.of("message", "Not today.")));
+              : Json.write(Map.of("error", Map.of("message", refusalWords)));
       Set<Exchange.Listener> connection = alone ? new LinkedHashSet<>() : shared;
       connection.add(listener);
       mostOpen = Math.max(mostOpen, ++open);

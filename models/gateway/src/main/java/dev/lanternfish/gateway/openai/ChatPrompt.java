@@ -23,6 +23,10 @@ final class ChatPrompt implements Prompt {
   private static final int PACKED_ROW_TOKENS = 12;
   private static final int PACKED_ROW_BYTES = 24;
   private static final int TEMPLATE_TOKENS = 32;
+  private static final int CAP_THAT_ANY_MODEL_TAKES = 1024;
+
+  /** The least share of its prompt's tokens that a translation is worth trying in. */
+  private static final double SHORTEST_REWRITE = 0.7;
 
   /** Room for a reply's envelope, and for reasoning that the cap does not cover. */
   private static final int REPLY_BYTES = 128 << 10;
@@ -85,6 +89,18 @@ final class ChatPrompt implements Prompt {
       cap += dialect.reasons ? REASONING_TOKENS : 0;
     }
     return (int) Math.min(cap, Math.max(MAX_OUTPUT_TOKENS, named));
+  }
+
+  @Override
+  public int leastCap(long textBytes) {
+    Question.Size size = question.size();
+    if (namedCap() > 0) {
+      return namedCap();
+    }
+    long rewrite =
+        size.tokensPerTextByte() > 0 ? (long) (inputTokens(1, textBytes) * SHORTEST_REWRITE) : 0;
+    long least = Math.max(Math.min(size.tokens(), CAP_THAT_ANY_MODEL_TAKES), rewrite);
+    return (int) Math.min(least, fullCap(1, textBytes));
   }
 
   /** The cap that a user chose, or 0. */

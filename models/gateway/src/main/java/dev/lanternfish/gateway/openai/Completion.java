@@ -47,7 +47,11 @@ record Completion(String content, Ending ending, boolean reasoned, Usage usage, 
         message.path("reasoning_content").asText("").length()
             + message.path("reasoning").asText("").length();
     JsonNode usage = body.path("usage");
-    Ending ending = ending(choice.path("finish_reason").asText(""), message);
+    String finishReason = choice.path("finish_reason").asText("");
+    Ending ending = ending(finishReason, message);
+    if (ending == Ending.WHOLE && finishReason.isEmpty() && content.isBlank()) {
+      ending = Ending.BROKEN;
+    }
     return new Completion(
         content,
         ending == Ending.WHOLE && Bodies.count(usage.path("completion_tokens")) == cap

@@ -35,6 +35,11 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
   }
 
   @Override
+  public int leastCap(long textBytes) {
+    return 0;
+  }
+
+  @Override
   public Encoded encode(List<byte[]> texts, int cap) {
     boolean base64 = !dialect.refusesBase64;
     byte[] body =

@@ -122,17 +122,21 @@ final class Refusal {
     if (!isError) {
       return Bodies.MALFORMED;
     }
+    if (status == 402 && !reply.retryAfter().isZero()) {
+      // A limit on the spending in flight, which passes.
+      return passing();
+    }
     if (status == 402
         || NO_CREDIT.matcher(kind).find()
         || (status == 429 && NO_BUDGET.matcher(words).find() && !words.contains("token"))) {
-      return fatal("has no credit left");
+      return new Outcome.Fatal(error("has no credit left", ""), detail(), true);
     }
     return switch (status) {
       case 429 ->
           words.contains("request too large")
               ? new Outcome.Oversized(reply.retryAfter())
               : new Outcome.Throttled(reply.retryAfter(), detail());
-      case 401 -> new Outcome.Fatal(error("refused the API key", ""), "");
+      case 401 -> new Outcome.Fatal(error("refused the API key", ""), "", false);
       case 403, 406, 451 -> new Outcome.Unexplained(error("denied access", ""), detail());
       case 404 -> fatal("does not know the model \"" + model.remoteName() + "\" or the URL's path");
       case 413 -> badInput(Reason.INPUT_TOO_LONG, "the input is too long for the gateway");
@@ -156,7 +160,7 @@ final class Refusal {
       return badInput(Reason.FILTERED, "the gateway filtered the input");
     }
     return WRONG_FOR_ALL.matcher(words).find()
-        ? new Outcome.Fatal(error("does not support the request", advice()), detail())
+        ? new Outcome.Fatal(error("does not support the request", advice()), detail(), false)
         : new Outcome.Unexplained(error("rejected the request", advice()), detail());
   }
 
@@ -181,11 +185,11 @@ final class Refusal {
   }
 
   private Outcome badInput(Reason reason, String what) {
-    return new Outcome.BadInput(new Result.Failure(reason, what + " (" + summary + ")"));
+    return new Outcome.BadInput(new Result.Failure(reason, what + " (" + summary + ")"), status >= 500);
   }
 
   private Outcome fatal(String what) {
-    return new Outcome.Fatal(error(what, ""), detail());
+    return new Outcome.Fatal(error(what, ""), detail(), false);
   }
 
   private SqlException error(String what, String advice) {

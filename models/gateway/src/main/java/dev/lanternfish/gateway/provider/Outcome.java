@@ -27,8 +27,12 @@ public sealed interface Outcome {
   /** A packed reply that cannot be trusted: each row must be asked about alone. */
   record BadPack(Usage usage) implements Outcome {}
 
-  /** The gateway says that an input is too long or is filtered. */
-  record BadInput(Result.Failure failure) implements Outcome {}
+  /**
+   * The gateway says that an input is too long or is filtered.
+   *
+   * @param mayBeCrowded whether it is a server's fault, as when open requests share one context
+   */
+  record BadInput(Result.Failure failure, boolean mayBeCrowded) implements Outcome {}
 
   /** The gateway takes fewer inputs in a request: {@code most}, or 0 if it does not say. */
   record TooManyInputs(int most) implements Outcome {}
@@ -36,8 +40,12 @@ public sealed interface Outcome {
   /** A refusal that does not say whether the input or the whole kind of request is wrong. */
   record Unexplained(SqlException error, String detail) implements Outcome {}
 
-  /** The gateway says that every request like this one will fail. */
-  record Fatal(SqlException error, String detail) implements Outcome {}
+  /**
+   * The gateway says that every request like this one will fail.
+   *
+   * @param unpaid whether that is for want of credit
+   */
+  record Fatal(SqlException error, String detail, boolean unpaid) implements Outcome {}
 
   /**
    * The provider has learned something of the model's dialect: encode the request again. This costs

@@ -31,6 +31,9 @@ public interface Prompt {
   /** The most tokens that the reply may need. It grows once the model is seen to reason. */
   int fullCap(int rows, long textBytes);
 
+  /** The least cap that one row is worth asking about under, if the full one is refused. */
+  int leastCap(long textBytes);
+
   /**
    * @param texts UTF-8
    * @param cap the most tokens that this reply may hold

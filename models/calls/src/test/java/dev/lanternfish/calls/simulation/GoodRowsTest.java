@@ -1,0 +1,207 @@
+package dev.lanternfish.calls.simulation;
+
+import io.airlift.slice.Slices;
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gateways whose failures look like a row's own, and are not. */
+class GoodRowsTest extends Simulated {
+  private static final String LONG_TEXT = "word ".repeat(1200);
+
+  /** One row in a hundred is long. */
+  private static List<String> mixed(int count) {
+    return IntStream.range(0, count).mapToObj(i -> (i % 100 == 0 ? LONG_TEXT : "row ") + i).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 402, 503})
+  void aCachedAnswerToAProbeProvesNothing(int status) {
+    // The cache knows every text that it has seen, and the first that it sees is a probe.
+    world.query(List.of("HTTP400")).finish().assertRight();
+    List<List<String>> cached = gateway.arrivals.stream().map(each -> each.texts).toList();
+    gateway.rule = request -> cached.contains(request.texts) ? 200 : status;
+    Run query = world.query(rows("row", 12)).finish();
+    query.assertRightSoFar();
+    assertThat(query.error).hasMessageContaining("HTTP " + status);
+  }
+
+  @Test
+  void creditThatCoversOnlyShortRequestsFailsTheStatement() {
+    gateway.rule = request -> request.bytes() > 1000 ? 402 : 200;
+    Run job = world.job(mixed(1000)).finish();
+    job.assertRightSoFar();
+    assertThat(job.error).hasMessageContaining("no credit left");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, 1", "529, 1", "402, 1", "503, 0", "529, 0", "401, 0", "404, 0"})
+  void aLimiterThatHasNoRoomForLongRowsOnlyDelaysThem(int status, int retryAfter) {
+    gateway.retryAfter = Duration.ofSeconds(retryAfter);
+    gateway.rule = request -> request.bytes() > 1000 && world.time.seconds() < 30 ? status : 200;
+    world.query(mixed(1000)).finish().assertRight();
+  }
+
+  @Test
+  void soDoesOneWhoseRoomComesAndGoes() {
+    gateway.rule = request -> request.bytes() > 1000 && world.time.random.nextInt(10) > 0 ? 503 : 200;
+    world.job(mixed(10_000)).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, 1", "503, 1", "503, 0"})
+  void aRowThatIsTurnedAwayForGoodEndsAQueryAndIsNamedByAJob(int status, int retryAfter) {
+    gateway.retryAfter = Duration.ofSeconds(retryAfter);
+    gateway.rule = request -> request.bytes() > 1000 ? status : 200;
+    Run job = world.job(List.of("job", LONG_TEXT + "job")).start();
+    Run query = world.query(mixed(50)).finish();
+    query.assertRightSoFar();
+    assertThat(query.error).hasMessageContaining("HTTP " + status);
+    assertThat(job.ledger.waitingFor().orElseThrow()).contains("HTTP " + status);
+    gateway.rule = _ -> 200;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aLongTextThatAloneDrawsA503FailsOnlyItsRow() {
+    world.job(with(mixed(300), "HTTP503 " + LONG_TEXT)).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 500", "2, 1, 401", "3, 2, 500", "4, 3, 400", "6, 5, 500", "8, 4, 500"})
+  void brokenReplicasThatAreTakenInTurnFailNoRow(int replicas, int broken, int status) {
+    start(1, new Quota(1000, 0, 0, 0));
+    AtomicInteger turn = new AtomicInteger();
+    gateway.rule = _ -> turn.getAndIncrement() % replicas < broken ? status : 200;
+    for (int run = 0; run < 20; run++) {
+      world.job(rows("run " + run, 20)).finish().assertRight();
+    }
+  }
+
+  @Test
+  void aGatewaysWordThatARowIsTooLongIsNotProof() {
+    gateway.failStatus = 413;
+    gateway.failShare = 0.2;
+    world.query(rows("row", 50)).finish().assertRight();
+  }
+
+  @Test
+  void rowsThatFillASharedContextOnlyTogetherAreSentAlone() {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.refusalWords = "Context size has been exceeded.";
+    gateway.rule = request -> request.bytes() > 1000 && gateway.open > 0 ? 500 : 200;
+    Run busy = world.job(rows("other", 100_000)).with(run -> run.window = 50).start();
+    world.query(mixed(500)).finish().assertRight();
+    busy.assertRightSoFar();
+  }
+
+  @Test
+  void aBlankReplyThatIsNotFinishedIsAskedForAgain() {
+    gateway.blankShare = 0.02;
+    world.query(rows("row", 1000)).finish().assertRight();
+  }
+
+  @Test
+  void roomForReasoningIsGivenUpIfTheContextCannotHoldIt() {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.thought = "<think>Hm.</think>";
+    gateway.refusalWords = "This model's maximum context length is 4096 tokens.";
+    gateway.rule = request -> request.bytes() / 4 + request.cap > 4096 ? 400 : 200;
+    world.query(List.of("CUTOFF")).finish().assertRight();
+    world.query(with(rows("row", 50), LONG_TEXT, "HTTP400")).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 3000})
+  void aCapOverTheModelsLimitIsLowered(int answerTokens) {
+    gateway.refusalWords = "max_tokens is too large.";
+    gateway.rule = request -> request.cap > 4096 ? 400 : 200;
+    gateway.answerTokens = _ -> answerTokens;
+    translation(rows("word ".repeat(600), 5)).finish().assertRight();
+  }
+
+  @Test
+  void aCapThatWasLoweredByMistakeCutsNoAnswerOff() {
+    gateway.failStatus = 400;
+    gateway.failShare = 0.6;
+    gateway.answerTokens = _ -> 4000;
+    translation(rows("word ".repeat(600), 200)).finish().assertRight();
+  }
+
+  private Run translation(List<String> texts) {
+    Run job = world.job(texts);
+    job.function = ModelFunction.TRANSLATE;
+    job.arguments = List.of("French");
+    return job;
+  }
+
+  @Test
+  void aRefusalUnderALearnedCapIsAskedAgainWithTheFullOne() {
+    start(1, new Quota(1000, 0, 1_500_000, 0));
+    gateway.answerTokens = text -> text.endsWith("999") ? 150 : 20;
+    gateway.rule =
+        request -> request.cap < gateway.answerTokens.applyAsInt(request.texts.getFirst()) ? 400 : 200;
+    world.job(rows("row", 10_000)).finish().assertRight();
+    assertThat(gateway.arrivals).anyMatch(request -> request.status == 400);
+  }
+
+  @Test
+  void aTextOverTheWholeTokenLimitFailsItsRowUnsent() {
+    start(1, new Quota(0, 0, 100_000, 0));
+    String huge = "LONG " + "word ".repeat(100_000);
+    world.job(with(rows("row", 40), huge)).finish().assertRight();
+    assertThat(gateway.requestsFor(huge)).isZero();
+  }
+
+  @Test
+  void textsTooShortToHalveCountAmongRowsThatAllFail() {
+    Run job = world.job(List.of("row")).start();
+    world.time.runUntil(() -> !gateway.arrivals.isEmpty(), 10);
+    gateway.rule = _ -> 413;
+    var site = new CallSite(1, ModelFunction.AGGREGATE, job.site(0).model());
+    List<CompletableFuture<Answer>> groups =
+        rows("group", 1000).stream()
+            .map(text -> job.caller.ask(site, List.of(List.of(text), "Sum up."), 0))
+            .toList();
+    job.awaits(groups.getLast()).finish();
+    assertThat(groups).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void newRowsThatAllFailAreNotExcusedByLastNightsAnswers() {
+    world.job(rows("row", 500)).finish().assertRight();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(world.job(rows("CUTOFF", 3000)).with(run -> run.window = 300).finish().error)
+          .hasMessageContaining("inputs in a row failed");
+    }
+  }
+
+  @Test
+  void aCutOffUnderOneCapFailsNoCallThatHasAnother() {
+    gateway.answerTokens = _ -> 100;
+    Run job = world.job(List.of("CUTOFF")).with(run -> run.maxOutputTokens = 50).start();
+    job.askWithCap(1, "row", 5);
+    CompletableFuture<Answer> large = job.askWithCap(1, "row", 500);
+    // A call that names the function's usual cap outranks the model's, which the first one met.
+    CompletableFuture<Answer> named =
+        job.caller
+            .ask(job.site(2), List.of(Slices.utf8Slice("other")), 0)
+            .thenCompose(_ -> job.askWithCap(3, "other", 256));
+    job.awaits(large.thenCompose(_ -> named)).finish();
+    assertThat(large.join()).isEqualTo(new Answer.Value(Service.answerTo("row")));
+    assertThat(named.join()).isEqualTo(new Answer.Value(Service.answerTo("other")));
+  }
+}
