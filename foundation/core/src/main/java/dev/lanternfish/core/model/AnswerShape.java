@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -70,7 +71,7 @@ public sealed interface AnswerShape {
     @Override
     public boolean isAnswer(byte[] stored) {
       String text = new String(stored, UTF_8);
-      return !text.isBlank() && Thoughts.without(text).equals(text);
+      return !text.isBlank() && Thoughts.without(text, Set.of()).equals(text);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import java.util.Comparator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -52,7 +53,7 @@ final class SchemaCheck {
   static @Nullable JsonNode fit(JsonNode schema, JsonNode given) {
     JsonNode value = given.isMissingNode() ? null : given;
     if (value != null && schema.has("anyOf")) {
-      value = firstFit(schema.get("anyOf"), value);
+      value = bestFit(schema.get("anyOf"), value);
     }
     if (value != null && schema.has("enum")) {
       value = choice(schema.get("enum"), value);
@@ -71,13 +72,21 @@ final class SchemaCheck {
     return schema.path("required").valueStream().anyMatch(each -> each.asText().equals(property));
   }
 
-  /** An alternative that needs no mending goes first. */
-  private static @Nullable JsonNode firstFit(JsonNode alternatives, JsonNode value) {
-    List<JsonNode> fits =
-        alternatives.valueStream().map(each -> fit(each, value)).filter(Objects::nonNull).toList();
-    return fits.stream().anyMatch(fit -> fit.toString().equals(value.toString()))
-        ? value
-        : fits.stream().findFirst().orElse(null);
+  /** The alternative that keeps most of the values, and of those one that needs no mending. */
+  private static @Nullable JsonNode bestFit(JsonNode alternatives, JsonNode value) {
+    return alternatives
+        .valueStream()
+        .map(each -> fit(each, value))
+        .filter(Objects::nonNull)
+        .min(
+            Comparator.<JsonNode>comparingLong(fit -> -values(fit))
+                .thenComparing(fit -> !fit.toString().equals(value.toString())))
+        .orElse(null);
+  }
+
+  /** How many values other than null it is and holds. */
+  private static long values(JsonNode node) {
+    return node.isNull() ? 0 : 1 + node.valueStream().mapToLong(SchemaCheck::values).sum();
   }
 
   private static @Nullable JsonNode choice(JsonNode choices, JsonNode value) {

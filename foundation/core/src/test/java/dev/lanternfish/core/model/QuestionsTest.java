@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,6 +154,16 @@ class QuestionsTest {
             json(
                 "{'properties':{'a':{'anyOf':[{'type':'string'},{'type':'null'}]}},"
                     + "'type':'object','required':['a'],'additionalProperties':false}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'name':'A','vat':'DE1','note':null}", "{'vat':'DE1','name':'A'}"})
+  void theAlternativeThatDropsLeastIsTaken(String value) {
+    String schema =
+        """
+        {'anyOf':[{'properties':{'name':{'type':'string'}}},
+          {'properties':{'name':{'type':'string'},'vat':{'type':'string'},'note':{'type':'string'}}}]}""";
+    assertThat(fit(json(schema), value)).isEqualTo(json("{'vat': 'DE1', 'name': 'A'}"));
   }
 
   @Test

@@ -1,5 +1,13 @@
 package dev.lanternfish.calls.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.lanternfish.core.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.regex.Pattern;
 import dev.lanternfish.core.model.AnswerShape;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Audit {
   /** An answer must be this much more like a neighbour's than its own to be taken for that. */
   private static final double CLEARLY = 1.5;
+
+  /** Four words, or eight characters of a script that has no spaces. */
+  private static final Pattern PROSE =
+      Pattern.compile("(?:\\s++\\S++){3}|[\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}\\p{IsThai}]{8}");
 
   private final PackCheck check;
   private final AnswerShape shape;
@@ -39,13 +51,56 @@ final class Audit {
     return true;
   }
 
-  /** Free texts agree if the one can be told from the pack's other answers by the other's words. */
   private boolean agree(byte[] answer, byte[] other) {
     boolean equal = Arrays.equals(answer, other);
     if (equal || shape.hasFewValues()) {
       return equal;
     }
-    List<byte[]> candidates = new ArrayList<>(pack);
+    if (shape instanceof AnswerShape.Text) {
+      return textsAgree(answer, other, pack);
+    }
+    return valuesAgree(json(answer), json(other), JsonPointer.empty());
+  }
+
+  /** Documents agree field by field, and only a text of several words may be worded otherwise. */
+  private boolean valuesAgree(JsonNode value, JsonNode other, JsonPointer at) {
+    if (value.getNodeType() != other.getNodeType() || value.size() != other.size()) {
+      return false;
+    }
+    return switch (value.getNodeType()) {
+      case OBJECT ->
+          value
+              .propertyStream()
+              .map(Map.Entry::getKey)
+              .allMatch(name -> valuesAgree(value.get(name), other.path(name), at.appendProperty(name)));
+      case ARRAY ->
+          IntStream.range(0, value.size())
+              .allMatch(i -> valuesAgree(value.get(i), other.get(i), at.appendIndex(i)));
+      case NUMBER -> value.decimalValue().compareTo(other.decimalValue()) == 0;
+      default ->
+          value.equals(other)
+              || (isProse(value)
+                  && isProse(other)
+                  && textsAgree(
+                      utf8(value), utf8(other), Lists.transform(pack, each -> utf8(json(each).at(at)))));
+    };
+  }
+
+  private static boolean isProse(JsonNode value) {
+    return PROSE.matcher(value.asText()).find();
+  }
+
+  private static JsonNode json(byte[] stored) {
+    return Json.read(stored, JsonNode.class);
+  }
+
+  private static byte[] utf8(JsonNode value) {
+    return value.asText().getBytes(UTF_8);
+  }
+
+  /** Free texts agree if the one can be told from its neighbours by the other's words. */
+  private boolean textsAgree(byte[] answer, byte[] other, List<byte[]> neighbours) {
+    List<byte[]> candidates = new ArrayList<>(neighbours);
     candidates.set(position, other);
     Overlap overlap = new Overlap(List.of(answer), candidates);
     for (int i = 0; i < candidates.size(); i++) {

@@ -1,25 +1,46 @@
 package dev.lanternfish.calls.wire;
 
+import io.netty.util.ReferenceCountUtil;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.lanternfish.net.Link;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers frames into messages for one link. */
 public final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
   private static final int MESSAGE_BYTES = 64 << 10;
 
   private final Link link;
   private @Nullable ByteBuf message;
+  private boolean broken;
 
   public Outbox(Link link) {
     this.link = link;
   }
 
+  /**
+   * If a frame cannot be written, as for want of memory, the link is closed. Its peer would take
+   * the next frames for the rest of it, and both ends already ask again for what a link loses.
+   */
   public void add(Frame frame) {
-    if (message == null) {
-      message = link.allocator().buffer(4096);
+    if (broken) {
+      return;
     }
-    Frames.write(message, frame);
+    try {
+      if (message == null) {
+        message = link.allocator().buffer(4096);
+      }
+      Frames.write(message, frame);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.warn("Closing the link to {}, since a frame could not be written", link.peer(), e);
+      link.close();
+      ReferenceCountUtil.release(message);
+      message = null;
+      broken = true;
+      return;
+    }
     if (message.readableBytes() >= MESSAGE_BYTES) {
       flush();
     }

@@ -94,6 +94,28 @@ class PackCheckTest {
         .isEqualTo("{0, 2, 3, 4, 5}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"urgent": false, "order": "A-17", "summary": "The parcel to Leeds has been lost."}  | true
+          {"urgent": true, "order": "A-17", "summary": "A parcel never arrived in Leeds."}     | false
+          {"urgent": false, "order": null, "summary": "A parcel never arrived in Leeds."}      | false
+          {"urgent": false, "order": "A-18", "summary": "A parcel never arrived in Leeds."}    | false
+          {"urgent": false, "order": "A-17", "summary": "The app crashes when they log in."}   | false
+          """)
+  void documentsAgreeFieldByField(String single, boolean agrees) {
+    List<byte[]> pack =
+        utf8(
+            "{\"urgent\": false, \"order\": \"A-17\", \"summary\": \"A parcel never arrived in Leeds.\"}",
+            "{\"urgent\": false, \"order\": \"B-9\", \"summary\": \"The app crashes at each login.\"}");
+    Audit audit = new Audit(new PackCheck(PACK), new AnswerShape.Fields(List.of()), pack, 0);
+    // An audit that finds a difference asks for a second single answer.
+    assertThat(audit.endsWith(single.getBytes(UTF_8))).isEqualTo(agrees);
+  }
+
   private static String suspects(List<byte[]> texts, String... answers) {
     return new Overlap(utf8(answers), texts).suspects().toString();
   }

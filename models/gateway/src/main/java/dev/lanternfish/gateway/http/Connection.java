@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.time.Duration;
 /** A connection that has finished its handshakes. */
 interface Connection {
   /** Hears when a connection's room changes. */
@@ -16,6 +17,8 @@ interface Connection {
      * @param fruitless whether the gateway ended it before any reply
      */
     void closed(Connection connection, boolean fruitless);
+
+    Duration deliveryTimeout();
 
     Habits habits();
 

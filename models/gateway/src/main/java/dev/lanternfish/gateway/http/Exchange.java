@@ -31,6 +31,7 @@ public final class Exchange {
   final long sentAt = System.nanoTime();
   final int maxReplyBytes;
   private final Listener listener;
+  private final Runnable onArrival;
   private final Set<Exchange> open;
   private final Habits habits;
   private Runnable hangUp = () -> {};
@@ -38,7 +39,8 @@ public final class Exchange {
   private boolean wanted = true;
 
   /** {@code open} holds the exchange until it ends. */
-  Exchange(Post post, Listener listener, Set<Exchange> open, Habits habits) {
+  Exchange(Post post, Listener listener, Runnable onArrival, Set<Exchange> open, Habits habits) {
+    this.onArrival = onArrival;
     maxReplyBytes = post.maxReplyBytes();
     this.listener = listener;
     this.open = open;
@@ -71,6 +73,7 @@ public final class Exchange {
   void arrive() {
     if (!arrived) {
       arrived = true;
+      onArrival.run();
       listener.arrived();
     }
   }

@@ -35,6 +35,9 @@ public final class GatewayClient implements AutoCloseable {
   /** Below the 5 s after which common servers drop an idle connection, maybe under a request. */
   private static final long IDLE_LIMIT = 4_000 * MILLIS;
 
+  /** Bodies wait in native memory until they are delivered, and the nodes' links need it too. */
+  private static final long MAX_UNDELIVERED_BYTES = 32 << 20;
+
   private static final int MAX_SPARE_SLOTS = 64;
   private static final long MAX_CONNECTIONS =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
@@ -54,6 +57,7 @@ public final class GatewayClient implements AutoCloseable {
   private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
   private final Duration timeout;
+  private final Duration deliveryTimeout;
   private final Runnable onReady;
   private final Future<?> sweeps;
   private final Set<Connection> connections = new HashSet<>();
@@ -65,6 +69,7 @@ public final class GatewayClient implements AutoCloseable {
   private final Set<Connection> unflushed = new LinkedHashSet<>();
   private final Set<Connection> unacknowledged = new LinkedHashSet<>();
   private final SequencedSet<Exchange> open = new LinkedHashSet<>();
+  private long undeliveredBytes;
   private int connecting;
   private int slotsPerConnection = MAX_SPARE_SLOTS;
 
@@ -95,6 +100,7 @@ public final class GatewayClient implements AutoCloseable {
     habits = new Habits(gateway.name());
     this.loop = transport.group().next();
     this.timeout = gateway.timeout();
+    this.deliveryTimeout = deliveryTimeout;
     this.onReady = onReady;
     connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
     sweeps = loop.scheduleWithFixedDelay(this::sweep, 0, SWEEP_INTERVAL, TimeUnit.NANOSECONDS);
@@ -108,7 +114,7 @@ public final class GatewayClient implements AutoCloseable {
   /** Whether a request can be written now. Opens connections ahead for so many that are waiting. */
   public boolean ready(int waiting) {
     connectAhead(Math.min(waiting, MAX_SPARE_SLOTS));
-    awaited = writable() == null;
+    awaited = writable() == null || undeliveredBytes >= MAX_UNDELIVERED_BYTES;
     return !awaited;
   }
 
@@ -152,7 +158,16 @@ public final class GatewayClient implements AutoCloseable {
 
   private Exchange send(
       Connection connection, Target target, Post post, Exchange.Listener listener) {
-    Exchange exchange = new Exchange(post, listener, open, habits);
+    int bytes = post.body().length;
+    undeliveredBytes += bytes;
+    Runnable delivered =
+        () -> {
+          if (undeliveredBytes >= MAX_UNDELIVERED_BYTES) {
+            wake();
+          }
+          undeliveredBytes -= bytes;
+        };
+    Exchange exchange = new Exchange(post, listener, delivered, open, habits);
     connection.send(target, post, exchange);
     if (connection.freeSlots() == 0) {
       available.remove(connection);
@@ -360,6 +375,11 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void replied() {
       reconnects.replied();
+    }
+
+    @Override
+    public Duration deliveryTimeout() {
+      return deliveryTimeout;
     }
 
     @Override

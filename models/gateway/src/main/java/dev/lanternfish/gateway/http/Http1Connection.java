@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.time.Duration;
 import dev.lanternfish.net.Transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -32,6 +33,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private @Nullable ReplyBody content;
   private boolean answered;
   private boolean closedByUs;
+  private boolean deliveryLimited = true;
   private String closeCause = "the gateway closed the connection";
 
   private Http1Connection(Channel channel, Pool pool) {
@@ -87,10 +89,23 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       return false;
     }
     if (written.isSuccess() && SendQueue.isEmpty(channel)) {
+      limitDelivery(true);
       current.arrive();
       return false;
     }
+    limitDelivery(!SendQueue.isHeldByPeer(channel));
     return true;
+  }
+
+  /**
+   * The kernel's limit also ends a connection whose peer is only slow to read. Such a request has
+   * reached the gateway's host, so the limit is lifted while none of it is in the network.
+   */
+  private void limitDelivery(boolean limited) {
+    if (limited != deliveryLimited && channel.isActive()) {
+      deliveryLimited = limited;
+      Transport.limitUnacknowledged(channel, limited ? pool.deliveryTimeout() : Duration.ZERO);
+    }
   }
 
   @Override
@@ -144,6 +159,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   }
 
   private void finish(Exchange exchange, HttpResponse response, byte[] body) {
+    limitDelivery(true);
     current = null;
     answered = true;
     idleSince = System.nanoTime();

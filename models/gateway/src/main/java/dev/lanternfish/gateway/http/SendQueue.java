@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -42,5 +43,13 @@ final class SendQueue {
     } catch (Throwable e) {
       throw new IllegalStateException("ioctl could not be called", e);
     }
+  }
+
+  /** Whether the peer has acknowledged all that was sent, and has no room for the rest. */
+  static boolean isHeldByPeer(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().unacked() == 0
+        && !isEmpty(socket);
   }
 }

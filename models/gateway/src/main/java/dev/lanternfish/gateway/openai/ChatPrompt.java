@@ -1,5 +1,8 @@
 package dev.lanternfish.gateway.openai;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.lanternfish.core.model.Thoughts;
+import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
@@ -138,7 +141,14 @@ final class ChatPrompt implements Prompt {
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
         new Post("chat/completions", body, replyBytes),
-        new Sent(wording, texts.size(), cap, inputTokens(texts.size(), textBytes)));
+        new Sent(wording, texts.size(), cap, inputTokens(texts.size(), textBytes), markers(texts)));
+  }
+
+  /** Only prose can start with what looks like a thought. Other answers are JSON. */
+  private Set<Thoughts.Marker> markers(List<byte[]> texts) {
+    boolean prose = texts.size() == 1 && shape instanceof AnswerShape.Text;
+    return Thoughts.markersNotIn(
+        prose ? List.of(question.instruction().getBytes(UTF_8), texts.getFirst()) : List.of());
   }
 
   private void write(JsonGenerator json, Wording wording, List<byte[]> texts, int cap)
@@ -205,12 +215,14 @@ final class ChatPrompt implements Prompt {
     private final int rows;
     private final int cap;
     private final long inputTokens;
+    private final Set<Thoughts.Marker> markers;
     private final Wording wording;
     private final boolean shapeOmitted;
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(Wording wording, int rows, int cap, long inputTokens) {
+    Sent(Wording wording, int rows, int cap, long inputTokens, Set<Thoughts.Marker> markers) {
+      this.markers = markers;
       this.rows = rows;
       this.cap = cap;
       this.inputTokens = inputTokens;
@@ -221,7 +233,7 @@ final class ChatPrompt implements Prompt {
     @Override
     public Outcome decode(Reply reply) {
       var body = Bodies.parse(reply.body());
-      Completion completion = reply.status() == 200 ? Completion.of(body, cap, inputTokens) : null;
+      Completion completion = reply.status() == 200 ? Completion.of(body, cap, inputTokens, markers) : null;
       if (completion == null) {
         return refused(new Refusal(model, reply, body));
       }

@@ -26,6 +26,7 @@ abstract class ClientFixture {
   final Queue<Call> waiting = new ArrayDeque<>();
   GatewayClient client;
   Target target;
+  Duration deliveryTimeout = Duration.ofSeconds(30);
   volatile int maxReplyBytes = 1 << 16;
   volatile boolean mayWrite = true;
 
@@ -45,7 +46,7 @@ abstract class ClientFixture {
         onLoop(
             () ->
                 new GatewayClient(
-                    transport, gateway, environment, Duration.ofSeconds(30), this::pump));
+                    transport, gateway, environment, deliveryTimeout, this::pump));
   }
 
   GatewayClient.Trouble awaitTrouble() {

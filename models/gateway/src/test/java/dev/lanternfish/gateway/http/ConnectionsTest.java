@@ -294,4 +294,42 @@ class ConnectionsTest extends ClientFixture {
           return true;
         });
   }
+
+  @Test
+  void aLargeRequestWaitsForAServerThatIsSlowToReadIt() throws Exception {
+    deliveryTimeout = Duration.ofMillis(500);
+    String text = "b".repeat(8 << 20);
+    CountDownLatch mayRead = new CountDownLatch(1);
+    try (RawServer server =
+        new RawServer(
+            socket -> {
+              mayRead.await();
+              RawServer.head(socket.getInputStream());
+              socket.getInputStream().skipNBytes(new Call(text).post().body().length);
+              socket
+                  .getOutputStream()
+                  .write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok".getBytes(UTF_8));
+              socket.getInputStream().read();
+            })) {
+      connect(server.url(), Gateway.Http.AUTO, Duration.ofSeconds(30));
+      Call call = call(text);
+      await().during(deliveryTimeout.multipliedBy(4)).until(() -> !call.ending.isDone());
+      mayRead.countDown();
+      assertThat(call.ending()).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void bodiesThatAreNotYetDeliveredAreBounded() throws Exception {
+    CountDownLatch hangUp = new CountDownLatch(1);
+    try (RawServer server = new RawServer(_ -> hangUp.await())) {
+      connect(server.url(), Gateway.Http.AUTO, Duration.ofSeconds(30));
+      String text = "b".repeat(15 << 20);
+      List<Call> calls = Stream.generate(() -> call(text)).limit(10).toList();
+      await().until(() -> server.accepted.get() >= 8);
+      assertThat(onLoop(waiting::size)).isGreaterThanOrEqualTo(7);
+      hangUp.countDown();
+      assertThat(calls).allMatch(call -> call.ending().startsWith("failed"));
+    }
+  }
 }

@@ -225,4 +225,19 @@ class RealRepliesTest extends ProviderFixture {
   private static JsonNode request(Prompt prompt) {
     return Json.read(prompt.encode(List.of("a".getBytes(UTF_8)), 9).post().body(), JsonNode.class);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<reasoning>It is late.</reasoning><answer>refund</answer>",
+        "The bot printed this:\n</think>\nPlease fix it",
+        "<thought>I want a refund</thought> thanks",
+        "[THINK] Pad X1 is broken"
+      })
+  void aMarkerThatTheRequestHoldsIsPartOfTheAnswer(String text) {
+    assertThat(values(summarize, answer(summarize, texts(text), text))).containsExactly(text);
+    assertThat(values(summarize, answer(summarize, texts(text), "<think>hmm</think>" + text)))
+        .containsExactly(text);
+    assertThat(summarize.question().shape().isAnswer(texts(text).getFirst())).isTrue();
+  }
 }
