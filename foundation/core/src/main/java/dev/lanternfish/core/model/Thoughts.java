@@ -24,7 +24,8 @@ public final class Thoughts {
     BRACKETS("[THINK]", "[/THINK]"),
     CHANNEL("<|channel|>analysis", "<|channel|>final<|message|>"),
     /** A chat template may write the opening tag itself, so that the reply has only this line. */
-    UNOPENED("</think>", Pattern.compile("(?s)\\A(?!.*<think>)(?:|.*?\\n)</think>(?:\\n\\s*+|\\z)"));
+    UNOPENED(
+        "</think>", Pattern.compile("(?s)\\A(?!.*<think>)(?:|.*?\\n)</think>(?:\\n\\s*+|\\z)"));
 
     private final String sign;
     private final Pattern thought;

@@ -1,17 +1,18 @@
 package dev.lanternfish.calls.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lanternfish.core.Json;
-import com.fasterxml.jackson.databind.JsonNode;
+
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.regex.Pattern;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.AnswerShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One row's packed answer, held back to be compared with what the row is answered alone. */
@@ -72,7 +73,8 @@ final class Audit {
           value
               .propertyStream()
               .map(Map.Entry::getKey)
-              .allMatch(name -> valuesAgree(value.get(name), other.path(name), at.appendProperty(name)));
+              .allMatch(
+                  name -> valuesAgree(value.get(name), other.path(name), at.appendProperty(name)));
       case ARRAY ->
           IntStream.range(0, value.size())
               .allMatch(i -> valuesAgree(value.get(i), other.get(i), at.appendIndex(i)));
@@ -82,7 +84,9 @@ final class Audit {
               || (isProse(value)
                   && isProse(other)
                   && textsAgree(
-                      utf8(value), utf8(other), Lists.transform(pack, each -> utf8(json(each).at(at)))));
+                      utf8(value),
+                      utf8(other),
+                      Lists.transform(pack, each -> utf8(json(each).at(at)))));
     };
   }
 

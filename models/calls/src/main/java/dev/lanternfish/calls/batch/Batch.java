@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.send.Load;

@@ -1,29 +1,22 @@
 package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNullElse;
-import com.google.common.collect.Maps;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Question;
-import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

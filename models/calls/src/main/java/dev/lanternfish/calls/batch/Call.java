@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.batch;
 
-import java.util.function.Consumer;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

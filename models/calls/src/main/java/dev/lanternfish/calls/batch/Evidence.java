@@ -1,13 +1,12 @@
 package dev.lanternfish.calls.batch;
 
 import static java.util.Comparator.comparingInt;
-import java.util.Collections;
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.lanternfish.gateway.provider.Result;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,7 @@ final class Evidence {
 
     /** The failure that it met most often, since any one may be another's doing. */
     Charge charge() {
-      return Collections.max(charges.entrySet(), comparingInt(Multiset.Entry::getCount)).getElement();
+      return Collections.max(charges.elementSet(), comparingInt(charges::count));
     }
 
     long failedAt() {

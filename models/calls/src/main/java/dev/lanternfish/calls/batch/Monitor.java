@@ -142,8 +142,8 @@ final class Monitor {
   }
 
   /**
-   * A site whose rows all fail is spared only if they may have failed before without leaving a mark,
-   * and a probe gets an answer now. Rows that have a mark put no site in doubt.
+   * A site whose rows all fail is spared only if they may have failed before without leaving a
+   * mark, and a probe gets an answer now. Rows that have a mark put no site in doubt.
    */
   void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> mayHaveUnmarkedFailures) {
     if (!inDoubt) {

@@ -53,7 +53,9 @@ final class Packer {
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
     Load load =
-        tokens.load(prompt, 1, length, false).cappedAt(needsValue ? fullCap : prompt.leastCap(length));
+        tokens
+            .load(prompt, 1, length, false)
+            .cappedAt(needsValue ? fullCap : prompt.leastCap(length));
     return new Batch(List.of(), length, prompt, load, fullCap, Tally.Purpose.RETRY, listener);
   }
 

@@ -129,7 +129,8 @@ final class Replies {
       verdicts.fail(call, failure);
     } else {
       monitor.refused(batch, failure.message(), "", now);
-      suspect(batch, new Charge(failure, Charge.Kind.REFUSAL), failure.message(), Duration.ZERO, now);
+      suspect(
+          batch, new Charge(failure, Charge.Kind.REFUSAL), failure.message(), Duration.ZERO, now);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.core.model.Answer;
-import dev.lanternfish.core.model.Quota;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -17,11 +14,14 @@ import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -261,8 +261,7 @@ public final class SiteQueue {
   /** A probe goes when no row can show that the model works, and none that is open soon will. */
   private boolean isProbeDue(long now) {
     Evidence.Suspect suspect = blame.awaitingProof();
-    boolean proof =
-        blame.needsControl() && (backlog() == 0 || monitor.isTooHeavy());
+    boolean proof = blame.needsControl() && (backlog() == 0 || monitor.isTooHeavy());
     // Calls that have gone to the fallback come back only once a probe is answered.
     boolean recovery =
         (calls.anyWaiting() && (monitor.breaker.isOpen() || monitor.isThrottled(now)))
@@ -377,7 +376,11 @@ public final class SiteQueue {
     @Override
     public @Nullable Request next(long now, long heaviest) {
       if (isProbeDue(now)) {
-        Batch probe = packer.probe(probePrompt(), monitor.breaker.isOpen() ? 0 : blame.controlBytes(), monitor.awaitsValue());
+        Batch probe =
+            packer.probe(
+                probePrompt(),
+                monitor.breaker.isOpen() ? 0 : blame.controlBytes(),
+                monitor.awaitsValue());
         probe.nonce = loop.random().nextLong();
         if (packer.weight(probe.load()) <= heaviest) {
           return probe;

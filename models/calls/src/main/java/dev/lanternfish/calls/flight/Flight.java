@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

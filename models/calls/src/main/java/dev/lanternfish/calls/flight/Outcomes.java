@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import java.util.Objects;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -246,7 +246,10 @@ final class Outcomes implements Flusher.Flushable {
   /** Whether any statement has had a value for the question, as far as these shards know. */
   void findEarlierAnswers(Question question, int[] shards, Consumer<Boolean> listener) {
     long mark = markOf(question);
-    findMarks(shards, new long[] {mark, mark + FAILURES_MARKED}, found -> listener.accept(!found.isEmpty()));
+    findMarks(
+        shards,
+        new long[] {mark, mark + FAILURES_MARKED},
+        found -> listener.accept(!found.isEmpty()));
   }
 
   /** Whether the question's earlier values are all from a release that marked no failed input. */

@@ -177,10 +177,9 @@ final class OwnedStatement implements Account.Spender {
     private int[] ownedShards() {
       Peer self = services.membership().self().peer();
       Optional<Deal> deal = services.membership().deal(site.model().gateway().name());
-      return
-          IntStream.range(0, Deal.SHARDS)
-              .filter(shard -> deal.isPresent() && deal.get().owner(shard).equals(self))
-              .toArray();
+      return IntStream.range(0, Deal.SHARDS)
+          .filter(shard -> deal.isPresent() && deal.get().owner(shard).equals(self))
+          .toArray();
     }
 
     @Override

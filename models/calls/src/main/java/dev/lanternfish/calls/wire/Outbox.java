@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.wire;
 
-import io.netty.util.ReferenceCountUtil;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.lanternfish.net.Link;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gathers frames into messages for one link. */
 public final class Outbox {

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import io.airlift.slice.Slices;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +24,9 @@ class GoodRowsTest extends Simulated {
 
   /** One row in a hundred is long. */
   private static List<String> mixed(int count) {
-    return IntStream.range(0, count).mapToObj(i -> (i % 100 == 0 ? LONG_TEXT : "row ") + i).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> (i % 100 == 0 ? LONG_TEXT : "row ") + i)
+        .toList();
   }
 
   @ParameterizedTest
@@ -57,7 +59,8 @@ class GoodRowsTest extends Simulated {
 
   @Test
   void soDoesOneWhoseRoomComesAndGoes() {
-    gateway.rule = request -> request.bytes() > 1000 && world.time.random.nextInt(10) > 0 ? 503 : 200;
+    gateway.rule =
+        request -> request.bytes() > 1000 && world.time.random.nextInt(10) > 0 ? 503 : 200;
     world.job(mixed(10_000)).finish().assertRight();
   }
 
@@ -153,7 +156,8 @@ class GoodRowsTest extends Simulated {
     start(1, new Quota(1000, 0, 1_500_000, 0));
     gateway.answerTokens = text -> text.endsWith("999") ? 150 : 20;
     gateway.rule =
-        request -> request.cap < gateway.answerTokens.applyAsInt(request.texts.getFirst()) ? 400 : 200;
+        request ->
+            request.cap < gateway.answerTokens.applyAsInt(request.texts.getFirst()) ? 400 : 200;
     world.job(rows("row", 10_000)).finish().assertRight();
     assertThat(gateway.arrivals).anyMatch(request -> request.status == 400);
   }

@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Link;
@@ -80,7 +79,7 @@ class OutboxTest {
     var link = new TightLink();
     var outbox = new Outbox(link);
     CallKey key = new CallKey(1, 2, 3, 4);
-    catchThrowable(() -> outbox.add(new Frame.Ask(1, 1, key, Slices.allocate(10_000))));
+    outbox.add(new Frame.Ask(1, 1, key, Slices.allocate(10_000)));
     outbox.add(new Frame.Ask(1, 2, key, Slices.utf8Slice("the next row")));
     outbox.flush();
     assertThat(link.sent).isEmpty();

@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import java.time.Duration;
+
 /** A connection that has finished its handshakes. */
 interface Connection {
   /** Hears when a connection's room changes. */

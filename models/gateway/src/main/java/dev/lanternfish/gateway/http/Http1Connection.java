@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.http;
 
-import java.time.Duration;
 import dev.lanternfish.net.Transport;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,6 +19,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one request at a time, which has arrived once TCP has acknowledged all of it. */

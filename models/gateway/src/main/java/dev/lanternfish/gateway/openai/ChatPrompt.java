@@ -1,13 +1,13 @@
 package dev.lanternfish.gateway.openai;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lanternfish.core.model.Thoughts;
-import java.util.Set;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Thoughts;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -17,6 +17,7 @@ import dev.lanternfish.gateway.provider.Usage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes chat requests, and adapts them to the model. Texts are never decoded. */
@@ -233,7 +234,8 @@ final class ChatPrompt implements Prompt {
     @Override
     public Outcome decode(Reply reply) {
       var body = Bodies.parse(reply.body());
-      Completion completion = reply.status() == 200 ? Completion.of(body, cap, inputTokens, markers) : null;
+      Completion completion =
+          reply.status() == 200 ? Completion.of(body, cap, inputTokens, markers) : null;
       if (completion == null) {
         return refused(new Refusal(model, reply, body));
       }

@@ -185,7 +185,8 @@ final class Refusal {
   }
 
   private Outcome badInput(Reason reason, String what) {
-    return new Outcome.BadInput(new Result.Failure(reason, what + " (" + summary + ")"), status >= 500);
+    return new Outcome.BadInput(
+        new Result.Failure(reason, what + " (" + summary + ")"), status >= 500);
   }
 
   private Outcome fatal(String what) {

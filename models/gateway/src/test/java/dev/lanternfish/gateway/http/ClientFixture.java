@@ -44,9 +44,7 @@ abstract class ClientFixture {
     target = new Credentials(gateway, environment).target(0);
     client =
         onLoop(
-            () ->
-                new GatewayClient(
-                    transport, gateway, environment, deliveryTimeout, this::pump));
+            () -> new GatewayClient(transport, gateway, environment, deliveryTimeout, this::pump));
   }
 
   GatewayClient.Trouble awaitTrouble() {

@@ -31,7 +31,8 @@ class PacingTest {
         pings.answered(answers.removeFirst()[1], now * MILLIS);
       }
       pings.written(
-          new Exchange(new Post("", new byte[0], 0), proofs.await(), () -> {}, new HashSet<>(), habits));
+          new Exchange(
+              new Post("", new byte[0], 0), proofs.await(), () -> {}, new HashSet<>(), habits));
       pings.sendIfDue(
           now * MILLIS,
           number -> {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class BinaryFormat {
 
   private static final int NEGATIVE = 0x4000;
+  private static final int MAX_WIRE_SCALE = 0x3fff;
   private static final String JSONB_VERSION = "\1";
   private static final Set<Kind> SENT_AS_TEXT =
       Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME, Kind.JSON, Kind.UNKNOWN);
@@ -144,6 +145,9 @@ public final class BinaryFormat {
     int scale = in.getChar();
     if (sign != 0 && sign != NEGATIVE) {
       throw Decimals.notFinite();
+    }
+    if (scale > MAX_WIRE_SCALE) {
+      throw malformed(SqlType.NUMERIC);
     }
     StringBuilder digits = new StringBuilder(sign == NEGATIVE ? "-0" : "0");
     for (int i = 0; i < groups; i++) {

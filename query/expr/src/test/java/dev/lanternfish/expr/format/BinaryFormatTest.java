@@ -79,4 +79,11 @@ class BinaryFormatTest {
             BinaryFormat.decode(SqlType.arrayOf(SqlType.REAL), BinaryFormat.encode(texts, nulls)))
         .isEqualTo(nulls);
   }
+
+  @Test
+  void aNumericWithANegativeScaleIsRefused() {
+    byte[] twenty = HexFormat.of().parseHex("000100000000ffff0014");
+    assertThatThrownBy(() -> BinaryFormat.decode(SqlType.NUMERIC, twenty))
+        .isInstanceOf(SqlException.class);
+  }
 }
