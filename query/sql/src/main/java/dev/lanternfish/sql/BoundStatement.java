@@ -34,6 +34,7 @@ public sealed interface BoundStatement {
    * @param changes a row for each that is updated, deleted or inserted
    * @param columns those of {@code changes}
    * @param returned the last columns of {@code changes}, for RETURNING
+   * @param inserted each form of row that it may insert, over the variables of {@code changes}
    * @param decidesEveryRow whether it would have acted on any row that the table gains meanwhile
    * @param stored takes where those rows were stored
    */
@@ -42,6 +43,7 @@ public sealed interface BoundStatement {
       Query changes,
       List<Column> columns,
       List<Column> returned,
+      List<List<Term>> inserted,
       boolean decidesEveryRow,
       Function<ScanSource, StoredChanges> stored)
       implements BoundStatement {

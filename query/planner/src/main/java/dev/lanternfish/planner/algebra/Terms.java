@@ -26,7 +26,7 @@ public final class Terms {
   /** A term with more parts than this is not copied into the terms that use it. */
   private static final int MAX_INLINED_PARTS = 200;
 
-  private static final String RAISE_ERROR = "raise_error";
+  static final String RAISE_ERROR = "raise_error";
   private static final Set<String> DIVISIONS = Set.of("/", "%", "mod");
   private static final Set<String> FAIL_ON_SOME_VALUES =
       Set.of(RAISE_ERROR, "sqrt", "ln", "log", "log10");

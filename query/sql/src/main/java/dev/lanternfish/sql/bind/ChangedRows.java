@@ -32,7 +32,12 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
   private static final long MAX_REPLACED_IN_PLACE = 100_000;
 
   static BoundStatement rewrite(
-      Change change, Target target, Returning rows, List<Term> place, Term deleted) {
+      Change change,
+      Target target,
+      Returning rows,
+      List<Term> place,
+      Term deleted,
+      List<List<Term>> inserted) {
     List<Term> newRow = change instanceof Change.Delete ? List.of() : rows.row();
     List<Term> outputs = new ArrayList<>(Terms.concat(place, List.of(deleted)));
     List<Column> columns =
@@ -56,6 +61,7 @@ record ChangedRows(Target target, Output stored, int width, boolean mayRepeat)
         rows.fields().stream()
             .map(field -> new Column(field.name(), field.value().type()))
             .toList(),
+        inserted,
         change instanceof Change.Merge merge && !merge.notMatchedBySource().isEmpty(),
         source ->
             new ChangedRows(

@@ -43,7 +43,8 @@ final class InsertBinder {
         target,
         Returning.bind(insert, target, rows.rel(), rows.outputs(), scope, UnaryOperator.identity()),
         List.of(Terms.nullOf(SqlType.TEXT), Terms.nullOf(SqlType.BIGINT)),
-        Terms.FALSE);
+        Terms.FALSE,
+        List.of(rows.outputs()));
   }
 
   static BoundStatement.Append append(Target target, List<String> columns, Output input) {

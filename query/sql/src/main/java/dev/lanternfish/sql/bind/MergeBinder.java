@@ -37,6 +37,7 @@ final class MergeBinder {
   /** For each column, pairs of a condition on the action and the new value. */
   private final List<List<Term>> branches;
 
+  private final List<List<Term>> inserted = new ArrayList<>();
   private final List<Term> deletes = new ArrayList<>();
   private final List<UnaryOperator<Rel>> subqueries = new ArrayList<>();
 
@@ -115,7 +116,7 @@ final class MergeBinder {
     Returning returning =
         Returning.bind(
             merge, target, acting, newRow, withAction, own -> source.with(own, own.rel()));
-    return ChangedRows.rewrite(merge, target, returning, place, deleted);
+    return ChangedRows.rewrite(merge, target, returning, place, deleted, inserted);
   }
 
   private static List<Term> nulls(List<Term> terms) {
@@ -160,6 +161,7 @@ final class MergeBinder {
                         values.stream(),
                         (column, value) -> target.value(column, value, inValues))
                     .toList());
+        inserted.add(row);
         Streams.forEachPair(
             branches.stream(),
             row.stream(),

@@ -65,7 +65,7 @@ final class UpdateBinder {
     Returning returning =
         Returning.bind(
             change, rows.target(), changed, row, outer, own -> own.with(others, own.rel()));
-    return ChangedRows.rewrite(change, rows.target(), returning, place(), deleted);
+    return ChangedRows.rewrite(change, rows.target(), returning, place(), deleted, List.of());
   }
 
   private List<Term> place() {

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
@@ -9,6 +8,7 @@ import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.LookUpKeys;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
@@ -52,28 +52,40 @@ final class BindingEffects {
   /** A statement that reads the table that it inserts into is taken to insert what is missing. */
   void noteReads(Work work) {
     read.forEach(work::noteRead);
-    Sets.intersection(read, insertedInto).forEach(table -> work.relyOnAbsence(table, lookUpKeys));
+    for (TableName table : insertedInto) {
+      if (!lookUpKeys.isEmpty()) {
+        work.relyOnAbsence(table, lookUpKeys);
+      } else if (read.contains(table)) {
+        work.relyOnAbsence(table, List.of(Set.of()));
+      }
+    }
   }
 
   private static List<Set<Integer>> lookUpKeys(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Rows _ -> List.of();
-      case BoundStatement.Append append -> lookUpKeys(append.query(), append.table());
-      case BoundStatement.Rewrite rewrite -> lookUpKeys(rewrite.changes(), rewrite.table());
+      case BoundStatement.Append append ->
+          lookUpKeys(append.query(), List.of(append.query().outputs()), append.table());
+      case BoundStatement.Rewrite rewrite ->
+          lookUpKeys(rewrite.changes(), rewrite.inserted(), rewrite.table());
     };
   }
 
-  private static List<Set<Integer>> lookUpKeys(Query query, Relation.Table target) {
+  private static List<Set<Integer>> lookUpKeys(
+      Query query, List<List<Term>> inserted, Relation.Table target) {
     String location = ((ScanSource.Table) target.source()).metadataLocation();
     return LookUpKeys.of(
         query,
+        inserted,
         source ->
             source instanceof ScanSource.Table table && table.metadataLocation().equals(location));
   }
 
   /** Returns whether the statement must be bound again, which then performs its actions. */
   boolean prepare(Scope scope, BoundStatement bound) {
-    if (!Collections.disjoint(read, insertedInto)) {
+    // A MERGE reads its target even if it names no column, and so needs no right to.
+    if (!Collections.disjoint(read, insertedInto)
+        || (bound instanceof BoundStatement.Rewrite && !insertedInto.isEmpty())) {
       lookUpKeys = lookUpKeys(bound);
     }
     if (!gateways.isEmpty()) {

@@ -88,6 +88,8 @@ class ConflictsTest {
           false | MERGE INTO u USING n ON u.k % 10 = n.k WHEN NOT MATCHED THEN INSERT VALUES (n.k, n.v)
           false | INSERT INTO u SELECT * FROM n WHERE k NOT IN (SELECT k FROM u) AND v NOT IN (SELECT v FROM u)
           false | INSERT INTO u SELECT max(k) + 1, 'b' FROM u
+          true  | WITH m AS (SELECT DISTINCT * FROM n WHERE NOT EXISTS (SELECT FROM u WHERE u.k = n.k)) INSERT INTO u SELECT * FROM m RETURNING k
+          true  | INSERT INTO u SELECT 2, 'b' WHERE NOT EXISTS (SELECT FROM u WHERE k = 2)
           """)
   void anUpsertConflictsOnlyWithRowsThatMayBeItsOwn(boolean commits, String upsert)
       throws Exception {
@@ -101,6 +103,35 @@ class ConflictsTest {
     } else {
       assertFails(first, "COMMIT", "40001");
     }
+  }
+
+  /** The other writer adds the same key with another value of {@code v}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO w USING s ON w.k = s.k WHEN MATCHED THEN UPDATE SET v = (SELECT k FROM s other WHERE other.v = w.v) WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)",
+        "MERGE INTO w USING s ON w.k = s.k WHEN MATCHED AND w.v IN (SELECT s.v) THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)",
+        "INSERT INTO w SELECT * FROM s WHERE NOT EXISTS (SELECT FROM w JOIN teams ON teams.id = w.v WHERE w.k = s.k)",
+        "INSERT INTO w SELECT * FROM s WHERE k NOT IN (SELECT k FROM w LEFT JOIN teams ON w.v = s.v)",
+        "INSERT INTO w SELECT k + 1, v FROM s WHERE k NOT IN (SELECT k FROM w)",
+        "MERGE INTO w USING s ON true WHEN MATCHED THEN UPDATE SET v = 0 WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)"
+      })
+  void anUpsertLosesToEveryRowThatItWouldHaveFound(String upsert) throws Exception {
+    first.run("DROP TABLE IF EXISTS w, s, teams; CREATE TABLE w (k int NOT NULL, v int)");
+    first.run("CREATE TABLE s AS SELECT 7 AS k, 1 AS v");
+    first.run("CREATE TABLE teams AS SELECT generate_series(1, 2) AS id");
+    first.run("BEGIN; " + upsert);
+    second.run("INSERT INTO w VALUES (7, 2)");
+    assertFails(first, "COMMIT", "40001");
+  }
+
+  @Test
+  void aKeyThatMayNotBeNullStillTellsUpsertsApart() throws Exception {
+    first.run("CREATE TABLE keyed (k int NOT NULL, v int)");
+    first.run("BEGIN; " + UPSERT.formatted("keyed", 1));
+    second.run(UPSERT.formatted("keyed", 2));
+    first.run("COMMIT");
+    assertThat(first.number("SELECT sum(k) FROM keyed")).isEqualTo(3);
   }
 
   @Test
