@@ -7,6 +7,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.util.List;
@@ -207,5 +208,34 @@ class GoodRowsTest extends Simulated {
     job.awaits(large.thenCompose(_ -> named)).finish();
     assertThat(large.join()).isEqualTo(new Answer.Value(Service.answerTo("row")));
     assertThat(named.join()).isEqualTo(new Answer.Value(Service.answerTo("other")));
+  }
+
+  @Test
+  @KnownBug("Z90")
+  void aPassingErrorForAllLongTextsOnlyDelaysThem() {
+    gateway.rule = request -> request.bytes() > 1000 && world.time.seconds() < 30 ? 500 : 200;
+    world.job(mixed(1000)).finish().assertRight();
+  }
+
+  @Test
+  @KnownBug("Z91")
+  void newSamplesThatAllFailAreNotExcusedEither() {
+    world.job(rows("row", 500)).with(run -> run.reuseAnswers = false).finish().assertRight();
+    assertThat(world.job(rows("CUTOFF", 3000)).with(run -> run.reuseAnswers = false).finish().error)
+        .hasMessageContaining("inputs in a row failed");
+  }
+
+  @Test
+  void aLongRetryAfterOfA503EndsOnceTheGatewayTakesRequestsAgain() {
+    gateway.retryAfter = Duration.ofSeconds(120);
+    gateway.rule = _ -> world.time.seconds() < 2 ? 503 : 200;
+    assertThat(world.query(List.of("row")).finish().assertRight().seconds).isLessThan(10);
+  }
+
+  @Test
+  void aPackThatIsRefusedAsTooManyInputsIsHalved() {
+    gateway.refusalWords = "Too many inputs.";
+    gateway.mostInputs = 2;
+    world.job(rows("row", 100)).with(run -> run.packRows = 16).finish().assertRight();
   }
 }

@@ -1,0 +1,18 @@
+# G15. From its second night on, a job commits a table of NULLs when every answer is cut off
+Status: fixed
+Found by: an independent tester (a model), on real gateways' habits
+Test: `GoodRowsTest.newRowsThatAllFailAreNotExcusedByLastNightsAnswers`, `BlameTest.lastNightsFailedRowsMayFailAgain`
+
+**How it showed.** From a question's second night on, a job whose 3,000 answers were all cut off committed 3,000 NULLs.
+
+**Cause.** A run of 100 failed rows was forgiven if the question ever had an answer and a probe got one. A probe's answer is short, so it fits any cap.
+
+**Fix.** A failed input now leaves a mark beside its key, for `cache_ttl`. Only a row that has one is left out of the run. A mark is left only where the call site has had a value or a stored answer, so
+running a hopeless job again does not excuse it bit by bit.
+
+Two cases keep the old rule, since their failed rows can have no mark: a question whose only earlier answers are from before this fix, and a model that does not reuse answers. The second is open, as [Z91](Z91-sampled-night-of-nulls.md).
+
+**Cost.** One look-up and one small record for each failed row. A statement that only retries 100 or more rows whose marks have expired fails.
+
+**Tests that changed.** `BlameTest.lastNightsFailedRowsMayFailAgain` and `failedRowsOfAStatementsSecondQuestionMayFailAgain` excused 500 rows that had never failed beside an answer, which is this bug.
+Their rows now do fail on an earlier night, among good ones.
