@@ -44,6 +44,7 @@ import dev.lanternfish.tables.Tables;
 import io.trino.spi.connector.SourcePage;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -243,13 +244,13 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   /** Any coordinator may, but only the keeper does, so that a run is planned once. */
-  public void startScheduledJobs(Instant now) {
-    new Schedules(services, jobs).startDueRuns(now);
+  public void startScheduledJobs(InstantSource clock) {
+    new Schedules(services, jobs).startDueRuns(clock);
   }
 
   private void startScheduledJobs() {
     if (services.coordinators().isKeeper()) {
-      startScheduledJobs(Instant.now());
+      startScheduledJobs(InstantSource.system());
     }
   }
 

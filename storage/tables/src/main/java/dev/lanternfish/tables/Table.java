@@ -126,7 +126,7 @@ public final class Table {
   }
 
   /** Whether this is the same table as an earlier one, and starts with the same columns. */
-  boolean continues(Table earlier) {
+  public boolean continues(Table earlier) {
     return id().equals(earlier.id())
         && Collections.indexOfSubList(
                 metadata.schema().columns(), earlier.metadata.schema().columns())

@@ -282,25 +282,9 @@ public final class Transaction implements AutoCloseable {
     record(name, changeOf(name));
   }
 
-  /**
-   * Has a job's transaction, which has done nothing yet, see one table as it now stands. The table
-   * may have gained columns, but those that the job has read must still be the same ones.
-   */
-  public void catchUp(TableName name, String job) {
-    Table seen = existing(name);
-    CatalogSnapshot now = tables.catalog().snapshot();
-    TableEntry newest =
-        TableEntry.find(now, name)
-            .filter(entry -> new Table(entry, storage.metadata(), names).continues(seen))
-            .orElseThrow(
-                () ->
-                    new ConflictException(
-                        "table \"%s\" was dropped, renamed or altered while the job ran"
-                            .formatted(name)));
+  /** Lets the commit pass this job's own {@link Claim}. */
+  public void actFor(String job) {
     claimant = job;
-    mergedOnto = Math.min(mergedOnto, now.version());
-    base = base.with(newest.put());
-    view = base;
   }
 
   public Savepoint savepoint() {

@@ -117,16 +117,6 @@ class CommitRulesTest {
     assertThat(other.read()).containsExactlyInAnyOrder(row(1L), row(2L));
   }
 
-  @Test
-  void aJobDoesNotCatchUpWithAnotherTableOfTheSameName() {
-    try (Transaction job = one.tables.begin()) {
-      other.commit(transaction -> transaction.drop(T));
-      other.create("", column("id", SqlType.BIGINT));
-      assertFails(
-          () -> job.catchUp(T, "nightly"), SqlState.SERIALIZATION_FAILURE, "while the job ran");
-    }
-  }
-
   private void claim(Duration left, boolean againstInserts) {
     one.catalog.commit(
         newest -> new Claim("nightly", Instant.now().plus(left), againstInserts).on(T, newest));
@@ -145,7 +135,7 @@ class CommitRulesTest {
     assertFails(() -> other.insert(List.of(row(-1L))), SqlState.SERIALIZATION_FAILURE, "nightly");
     one.commit(
         job -> {
-          job.catchUp(T, "nightly");
+          job.actFor("nightly");
           one.insert(job, List.of(row(3L)));
         });
 

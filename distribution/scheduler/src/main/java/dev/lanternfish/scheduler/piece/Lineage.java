@@ -45,6 +45,7 @@ public final class Lineage {
     if (!(write.root() instanceof TableWrite)
         || write.placement() != Fragment.Placement.WORKERS
         || write.scan().isEmpty()
+        || fragments.stream().anyMatch(TimeReads::occurIn)
         || !fragments.stream()
             .flatMap(each -> each.root().descendants())
             .allMatch(Lineage::repeats)) {
@@ -81,14 +82,6 @@ public final class Lineage {
   }
 
   private static boolean repeats(@Nullable Expr expr) {
-    return expr == null || (!Functions.isVolatile(expr) && !readsTheTime(expr));
-  }
-
-  /** Where the planner has folded {@code now()} to a constant, it is part of the plan. */
-  private static boolean readsTheTime(Expr expr) {
-    return (expr instanceof Expr.Call call
-            && (call.arguments().isEmpty()
-                || (call.function().equals("age") && call.arguments().size() == 1)))
-        || expr.arguments().stream().anyMatch(Lineage::readsTheTime);
+    return expr == null || !Functions.isVolatile(expr);
   }
 }

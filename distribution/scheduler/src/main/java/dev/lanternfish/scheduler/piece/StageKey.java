@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.piece;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,6 +18,7 @@ import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.Split;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -54,6 +57,14 @@ public final class StageKey {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The same for a statement with this {@code now()}, if the fragment reads it. */
+  public static String of(Fragment fragment, List<List<Split>> shared, int buckets, Instant now) {
+    String key = of(fragment, shared, buckets);
+    return TimeReads.occurIn(fragment)
+        ? Hashing.sha256().hashString(key + now, UTF_8).toString()
+        : key;
   }
 
   public static long unitId(Split split) {

@@ -73,7 +73,7 @@ final class StageInput {
     }
     List<List<Split>> readByAll = new ArrayList<>(shared);
     readByAll.add(shape.dealsSplits() ? List.of() : scanned);
-    key = StageKey.of(fragment, readByAll, buckets);
+    key = StageKey.of(fragment, readByAll, buckets, statement.context.now());
   }
 
   private boolean isDealt(RemoteSource source) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.pgwire.Notice;
@@ -13,8 +15,11 @@ import dev.lanternfish.tables.Transaction;
 import io.trino.spi.Page;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -42,6 +47,9 @@ public final class Work implements AutoCloseable {
 
   private final SequencedSet<UserNeed> commitNeeds = new LinkedHashSet<>();
   private final Storage storage;
+  private final Map<String, RelationEntry> formerNames = new HashMap<>();
+  private final Set<TableName> earlierTables = new HashSet<>();
+  private @Nullable Transaction earlier;
   private @Nullable HeldRows held;
   private boolean changed;
 
@@ -52,7 +60,31 @@ public final class Work implements AutoCloseable {
 
   /** The catalog with this transaction's own changes. */
   public Draft catalog() {
-    return new Draft(staged.catalog());
+    var catalog = new Draft(staged.catalog());
+    formerNames.forEach((key, relation) -> catalog.put(Keyspace.RELATIONS, key, relation));
+    return catalog;
+  }
+
+  /** Takes over a transaction on an earlier snapshot, for {@link #readEarlier}. */
+  public void readEarlierFrom(Work other) {
+    earlier = other.staged;
+  }
+
+  /** Lets statements read a relation as the earlier snapshot has it. */
+  public void readEarlier(RelationEntry relation) {
+    alias(relation.key(), relation);
+    if (relation.body() instanceof RelationEntry.Stored) {
+      earlierTables.add(relation.tableName());
+    }
+  }
+
+  /** Lets statements read a relation under a name that it no longer has. */
+  public void alias(String key, RelationEntry relation) {
+    formerNames.put(key, relation);
+  }
+
+  private Transaction readerOf(RelationEntry relation) {
+    return earlierTables.contains(relation.tableName()) ? requireNonNull(earlier) : staged;
   }
 
   /** A newer catalog with this transaction's own definitions, for checking privileges. */
@@ -75,7 +107,9 @@ public final class Work implements AutoCloseable {
 
   /** See {@link Transaction#noteRead}. */
   public void noteRead(TableName table) {
-    staged.noteRead(table);
+    if (!earlierTables.contains(table)) {
+      staged.noteRead(table);
+    }
   }
 
   /** See {@link Transaction#relyOnAbsence}. */
@@ -93,13 +127,13 @@ public final class Work implements AutoCloseable {
   }
 
   public Table table(RelationEntry relation) {
-    return staged
+    return readerOf(relation)
         .table(relation.tableName())
         .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
   }
 
   public Table tableAsOf(RelationEntry relation, Instant time) {
-    return staged.tableAsOf(relation.tableName(), time);
+    return readerOf(relation).tableAsOf(relation.tableName(), time);
   }
 
   /** See {@link Transaction#latest}. */
@@ -214,6 +248,9 @@ public final class Work implements AutoCloseable {
   @Override
   public void close() {
     staged.close();
+    if (earlier != null) {
+      earlier.close();
+    }
   }
 
   private void beginChange() {

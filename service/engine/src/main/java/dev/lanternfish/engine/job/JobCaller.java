@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
@@ -28,6 +29,7 @@ record JobCaller(
     String user,
     JobDefinition job,
     Work work,
+    MeaningLog meanings,
     BooleanSupplier fresh,
     @Nullable JobFiles files)
     implements Caller {
@@ -77,7 +79,7 @@ record JobCaller(
   }
 
   @Override
-  public void commitBefore(String action) {
+  public void requireCommitted(String action) {
     throw new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "the job's definitions changed while it started");

@@ -6,13 +6,14 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.net.Peer;
@@ -22,10 +23,10 @@ import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 
@@ -57,9 +58,10 @@ public final class JobCommands {
     var schedules = new ScheduleCommands(scope, this::commit);
     return switch (statement) {
       case JobStatement.SubmitJob(_, String cron, DataStatement write) when cron != null -> {
-        scope.caller().commitBefore("submitting a job");
+        scope.caller().requireCommitted("submitting a job");
+        JobDefinition wanted = JobDefinition.of(scope, write);
         try (var trial = scope.services().begin()) {
-          schedules.create(name, cron, define(write, trial), trial);
+          schedules.create(name, cron, wanted, trial);
         }
         yield new Result.Command("SUBMIT JOB");
       }
@@ -73,7 +75,7 @@ public final class JobCommands {
               ? new Result.Command("CANCEL JOB")
               : cancel(name);
       case JobStatement.ResumeJob _ -> {
-        scope.caller().commitBefore("resuming a job");
+        scope.caller().requireCommitted("resuming a job");
         yield schedules.resume(name) && lastRun(name).map(JobEntry::failure).isEmpty()
             ? new Result.Command("RESUME JOB")
             : resume(name);
@@ -87,8 +89,9 @@ public final class JobCommands {
   }
 
   private Result submit(String name, DataStatement statement) {
-    scope.caller().commitBefore("submitting a job");
-    if (isSubmitted(new Draft(store.snapshot()), name, statement)) {
+    scope.caller().requireCommitted("submitting a job");
+    JobDefinition wanted = JobDefinition.of(scope, statement);
+    if (isSubmitted(new Draft(store.snapshot()), name, wanted)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return new Result.Command("SUBMIT JOB");
     }
@@ -99,13 +102,11 @@ public final class JobCommands {
     }
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
-      JobDefinition definition = define(statement, trial);
-      definition.check(scope.services(), scope.user(), trial);
-      store.bookmark(definition.catalogVersion());
+      JobDefinition definition = start(wanted, scope.user(), trial);
       var job = JobEntry.submitted(name, scope.user(), self());
       commit(
           catalog -> {
-            if (!isSubmitted(catalog, name, statement)) {
+            if (!isSubmitted(catalog, name, wanted)) {
               definition.submit(catalog, job, trial);
             }
           });
@@ -114,20 +115,16 @@ public final class JobCommands {
     return new Result.Command("SUBMIT JOB");
   }
 
-  private JobDefinition define(DataStatement statement, Work trial) {
-    Caller session = scope.caller();
-    return new JobDefinition(
-        statement.sql(),
-        scope.parameters(),
-        session.settings(),
-        session.processId(),
-        session.now(),
-        trial.catalogVersion(),
-        new TreeMap<>());
+  /** Gives a job its snapshot, and checks it there. */
+  private JobDefinition start(JobDefinition wanted, String user, Work trial) {
+    JobDefinition definition = wanted.startingOn(trial, InstantSource.system());
+    Meanings meanings = definition.check(scope.services(), user, trial);
+    store.bookmark(definition.catalogVersion());
+    return definition.with(meanings);
   }
 
   /** Fails if the name belongs to another statement or another user. */
-  private boolean isSubmitted(Draft catalog, String name, DataStatement statement) {
+  private boolean isSubmitted(Draft catalog, String name, JobDefinition wanted) {
     if (catalog.contains(Schedule.KEYSPACE, name)) {
       throw nameIsTaken(name);
     }
@@ -136,7 +133,7 @@ public final class JobCommands {
       return false;
     }
     JobDefinition definition = catalog.require(JobDefinition.KEYSPACE, name);
-    if (!job.get().user().equals(scope.user()) || !definition.isOf(statement, scope.parameters())) {
+    if (!job.get().user().equals(scope.user()) || !definition.isRepeatedBy(wanted, catalog)) {
       throw nameIsTaken(name);
     }
     Instant ended = job.get().ended();
@@ -155,7 +152,9 @@ public final class JobCommands {
   static SqlException nameIsTaken(String name) {
     return new SqlException(
         SqlState.DUPLICATE_OBJECT,
-        "job \"" + name + "\" already exists, with another statement, schedule or owner");
+        "job \""
+            + name
+            + "\" already exists, with another statement, schedule, time zone or owner, or for other tables");
   }
 
   private Result waitFor(String name) {
@@ -190,7 +189,7 @@ public final class JobCommands {
             (catalog, now) -> {
               refuseIf(now.state() == JobEntry.State.COMMITTED, name, "has already committed");
               if (now.isRunning()) {
-                catalog.put(JobEntry.KEYSPACE, name, now.stoppedBy(Activity.cancelledByUser()));
+                now.stop(catalog, Activity.cancelledByUser());
               }
             });
     jobs.announce(job);
@@ -203,22 +202,32 @@ public final class JobCommands {
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
     JobDefinition stored = new Draft(store.cached()).require(JobDefinition.KEYSPACE, name);
-    JobDefinition definition = stored.withPolicyAndBudgetsOf(scope.caller().settings());
-    try (var trial = scope.services().beginAt(definition.catalogVersion())) {
-      definition.check(scope.services(), job.user(), trial);
+    JobDefinition wanted = stored.withPolicyAndBudgetsOf(scope.caller().settings());
+    Services services = scope.services();
+    // A scheduled run that could not start has no snapshot to go back to.
+    boolean started = stored.hasSnapshot();
+    try (var trial = started ? JobSnapshots.begin(services, wanted) : services.begin()) {
+      JobDefinition definition =
+          started
+              ? wanted.with(wanted.check(services, job.user(), trial))
+              : start(wanted, job.user(), trial);
+      change(
+          name,
+          (catalog, now) -> {
+            refuseUnlessStopped(now);
+            refuseIf(
+                !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
+                name,
+                "was changed by another session meanwhile");
+            catalog.put(JobEntry.KEYSPACE, name, now.runningOn(self()));
+            catalog.put(JobDefinition.KEYSPACE, name, definition);
+            if (!started) {
+              catalog.add(trial.pin(name));
+            }
+            JobFiles.resume(catalog, now);
+          });
     }
-    change(
-        name,
-        (catalog, now) -> {
-          refuseUnlessStopped(now);
-          refuseIf(
-              !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
-              name,
-              "was changed by another session meanwhile");
-          catalog.put(JobEntry.KEYSPACE, name, now.runningOn(self()));
-          catalog.put(JobDefinition.KEYSPACE, name, definition);
-          JobFiles.resume(catalog, now);
-        });
+
     jobs.announce(job.runningOn(self()));
     return new Result.Command("RESUME JOB");
   }
@@ -240,9 +249,9 @@ public final class JobCommands {
                 || catalog.contains(JobEntry.KEYSPACE, name)) {
               refuseIf(
                   owned(catalog, name, principal).isRunning(), name, "is running: cancel it first");
+              JobFiles.release(catalog, name);
               catalog.remove(JobEntry.KEYSPACE, name);
               catalog.remove(JobDefinition.KEYSPACE, name);
-              JobFiles.release(catalog, name);
             }
           });
       before
@@ -269,6 +278,7 @@ public final class JobCommands {
     store.commit(
         latest -> {
           scope.activity().checkNotCancelled();
+          scope.caller().checkSession(new Draft(latest));
           return edit.changeOf(latest);
         });
   }

@@ -1,27 +1,42 @@
 package dev.lanternfish.engine.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.SchemaEntry;
 import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.MeaningLog;
+import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.engine.query.Names;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
+import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.tables.TableName;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a job needs in order to run again with the same result.
  *
  * @param processId of the session that submitted it, whose temporary tables it may read
- * @param catalogVersion the snapshot that it reads, which is pinned until it commits or is dropped
+ * @param now read just after its latest snapshot
+ * @param catalogVersion its first snapshot. All are pinned until it commits or is dropped.
+ * @param meanings null in one that an earlier release stored
+ * @param moves null until it has lost a race
  */
 public record JobDefinition(
     String sql,
@@ -30,42 +45,134 @@ public record JobDefinition(
     int processId,
     Instant now,
     long catalogVersion,
-    Map<String, ScanSource> files) {
+    Map<String, ScanSource> files,
+    @Nullable Meanings meanings,
+    @Nullable Moves moves) {
   static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
+
+  /** The version of a schedule's template, and of a run that could not start. */
+  private static final long NO_SNAPSHOT = 0;
+
+  /**
+   * @param versions the snapshots that it went on to. It reads the last, and the others' pins keep
+   *     the files that it wrote on them.
+   * @param table the one for which it last lost a race
+   */
+  record Moves(List<Long> versions, TableName table) {}
+
+  /** What a session asks for, which has no snapshot yet. */
+  static JobDefinition of(Scope session, DataStatement statement) {
+    return new JobDefinition(
+        statement.sql(),
+        session.parameters(),
+        session.caller().settings(),
+        session.caller().processId(),
+        session.caller().now(),
+        NO_SNAPSHOT,
+        new TreeMap<>(),
+        Meanings.along(session.names().searchPath()),
+        null);
+  }
 
   DataStatement statement() {
     return (DataStatement) SqlParser.parse(sql).getFirst();
   }
 
-  /** The same statement on another snapshot, where its patterns may match other files. */
-  JobDefinition at(Instant time, long version) {
-    return new JobDefinition(sql, parameters, settings, processId, time, version, new TreeMap<>());
+  boolean hasSnapshot() {
+    return catalogVersion != NO_SNAPSHOT;
   }
 
-  boolean isOf(DataStatement statement, List<Expr.Constant> given) {
-    return sql.equals(statement.sql()) && parameters.equals(given);
+  List<Long> laterVersions() {
+    return moves == null ? List.of() : moves.versions();
+  }
+
+  /** A run on the snapshot of a transaction, where its patterns may match other files. */
+  JobDefinition startingOn(Work trial, InstantSource clock) {
+    return new JobDefinition(
+        sql,
+        parameters,
+        settings,
+        processId,
+        read(clock),
+        trial.catalogVersion(),
+        new TreeMap<>(),
+        meanings,
+        null);
+  }
+
+  /** The same run on a later snapshot, with the same matched files. */
+  JobDefinition movedTo(Work trial, TableName raced) {
+    var later =
+        new Moves(
+            Stream.concat(laterVersions().stream(), Stream.of(trial.catalogVersion())).toList(),
+            raced);
+    return new JobDefinition(
+        sql,
+        parameters,
+        settings,
+        processId,
+        read(InstantSource.system()),
+        catalogVersion,
+        files,
+        meanings,
+        later);
+  }
+
+  private static Instant read(InstantSource clock) {
+    return clock.instant().truncatedTo(ChronoUnit.MICROS);
+  }
+
+  /** Whether a new SUBMIT has the same text and parameters, and means the same by them. */
+  boolean isRepeatedBy(JobDefinition other, Draft catalog) {
+    return sql.equals(other.sql)
+        && parameters.equals(other.parameters)
+        && settings.timeZone().getRules().equals(other.settings.timeZone().getRules())
+        && (meanings == null
+            ? settings.get(Setting.SEARCH_PATH).equals(other.settings.get(Setting.SEARCH_PATH))
+            : meanings.holdFor(
+                requireNonNull(requireNonNull(other.meanings).searchPath()),
+                SchemaEntry.temporary(other.processId),
+                catalog));
+  }
+
+  /** Its own, or if it has none, the search path that its user has in this catalog. */
+  Meanings meaningsIn(Draft catalog, String user) {
+    return meanings == null
+        ? Meanings.along(Names.searchPathIn(catalog, settings, user))
+        : meanings;
+  }
+
+  JobDefinition with(Meanings found) {
+    return new JobDefinition(
+        sql, parameters, settings, processId, now, catalogVersion, files, found, moves);
   }
 
   /**
    * Binds and plans the statement, so that a mistake or a missing privilege shows at once.
    *
    * @param trial a transaction on its snapshot, which is not to be committed
+   * @return what its names mean
    */
-  void check(Services services, String user, Work trial) {
-    var caller = new JobCaller(services.catalog(), user, this, trial, () -> true, null);
+  Meanings check(Services services, String user, Work trial) {
+    var names = new MeaningLog(meaningsIn(trial.catalog(), user));
+    var caller = new JobCaller(services.catalog(), user, this, trial, names, () -> true, null);
     new Writes(new Scope(services, caller, new Activity(user, sql), parameters)).check(statement());
+    return names.all();
   }
 
   /** Adds a job, and pins the tables that its check has used. */
   void submit(Draft catalog, JobEntry job, Work trial) {
     catalog.put(JobEntry.KEYSPACE, job.name(), job);
     catalog.put(KEYSPACE, job.name(), this);
-    catalog.add(trial.pin(job.name()));
+    if (hasSnapshot()) {
+      catalog.add(trial.pin(job.name()));
+    }
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
     Settings changed = settings.withPolicyAndBudgetsOf(resuming);
-    return new JobDefinition(sql, parameters, changed, processId, now, catalogVersion, files);
+    return new JobDefinition(
+        sql, parameters, changed, processId, now, catalogVersion, files, meanings, moves);
   }
 }

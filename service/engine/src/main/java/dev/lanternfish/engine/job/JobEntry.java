@@ -8,6 +8,7 @@ import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.tables.Claim;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -103,6 +104,16 @@ public record JobEntry(
 
   JobEntry committed() {
     return ended(State.COMMITTED, null);
+  }
+
+  /** Fails or cancels the job, and lets other writers at its target. */
+  void stop(Draft catalog, SqlException error) {
+    catalog.put(KEYSPACE, name, stoppedBy(error));
+    releaseClaim(catalog);
+  }
+
+  void releaseClaim(Draft catalog) {
+    catalog.apply(latest -> Claim.release(name, latest));
   }
 
   JobEntry stoppedBy(SqlException error) {

@@ -16,7 +16,6 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.Claim;
-import dev.lanternfish.tables.Tables;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -120,7 +119,7 @@ final class JobFiles {
     if (catalog.contains(Entry.KEYSPACE, job)) {
       catalog.remove(Entry.KEYSPACE, job);
     }
-    catalog.add(Tables.unpin(job));
+    JobSnapshots.unpin(catalog, job);
     catalog.apply(latest -> Claim.release(job, latest));
   }
 

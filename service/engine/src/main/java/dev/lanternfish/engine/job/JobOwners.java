@@ -15,19 +15,28 @@ public final class JobOwners {
   public static void cancelAll(Draft catalog, String user) {
     var reason = new SqlException(SqlState.QUERY_CANCELED, "its user may no longer log in");
     schedulesOf(catalog, user).forEach(schedule -> schedule.paused().put(catalog));
-    ownedBy(catalog, user)
-        .filter(JobEntry::isRunning)
-        .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason)));
+    ownedBy(catalog, user).filter(JobEntry::isRunning).forEach(job -> job.stop(catalog, reason));
   }
 
-  /** A job that is running starts again as its new user. */
+  /** A job that is running starts again as its new user. Its names mean what they meant before. */
   public static void reassign(Draft catalog, String user, String heir) {
-    schedulesOf(catalog, user).forEach(schedule -> schedule.ownedBy(heir).put(catalog));
+    schedulesOf(catalog, user)
+        .forEach(
+            schedule ->
+                schedule
+                    .with(schedule.template().meaningsIn(catalog, user))
+                    .ownedBy(heir)
+                    .put(catalog));
     catalog.list(Schedule.RUNS).stream()
         .filter(run -> run.user().equals(user))
         .forEach(run -> catalog.put(Schedule.RUNS, Schedule.key(run), run.ownedBy(heir)));
-    ownedBy(catalog, user)
-        .forEach(job -> catalog.put(JobEntry.KEYSPACE, job.name(), job.ownedBy(heir)));
+    for (JobEntry job : ownedBy(catalog, user).toList()) {
+      catalog.put(JobEntry.KEYSPACE, job.name(), job.ownedBy(heir));
+      catalog.update(
+          JobDefinition.KEYSPACE,
+          job.name(),
+          stored -> stored.with(stored.meaningsIn(catalog, user)));
+    }
   }
 
   /** When the oldest job that can still run was submitted. */

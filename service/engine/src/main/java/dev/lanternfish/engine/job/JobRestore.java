@@ -19,7 +19,7 @@ public final class JobRestore {
           catalog.list(Schedule.KEYSPACE).forEach(schedule -> schedule.paused().put(catalog));
           for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
             if (job.isRunning()) {
-              catalog.put(JobEntry.KEYSPACE, job.name(), job.stoppedBy(reason));
+              job.stop(catalog, reason);
             }
             catalog
                 .get(JobFiles.Entry.KEYSPACE, job.name())

@@ -12,12 +12,12 @@ import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.query.Writes;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.scheduler.protocol.Failure;
-import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
 import java.time.Duration;
 import java.util.Set;
@@ -49,6 +49,7 @@ final class JobRun {
   private final Activity activity;
   private final JobClock clock;
   private final Thread thread;
+  private MeaningLog names = new MeaningLog();
 
   JobRun(Services services, JobEntry job, JobDefinition definition, BooleanSupplier fresh) {
     this.services = services;
@@ -56,7 +57,7 @@ final class JobRun {
     this.definition = definition;
     clock = new JobClock(job.progress().timeSpent());
     files = new JobFiles(services, job);
-    races = new TargetRaces(services.catalog(), job);
+    races = new TargetRaces(services, job, definition);
     activity =
         new Activity(job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
     services.activities().begin(activity, Origin.ofJob(definition.settings()));
@@ -147,7 +148,7 @@ final class JobRun {
           LOG.info(
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
           activity.waitFor("other writers: " + error.getMessage());
-          races.lost(conflict.race().get());
+          races.lost(conflict.race().get(), names.all());
         } else if (Failure.passes(error)) {
           activity.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
@@ -165,15 +166,15 @@ final class JobRun {
   }
 
   private void writeAndCommit(BooleanSupplier fresh) {
-    try (var work = services.beginAt(definition.catalogVersion())) {
-      races.prepare(work);
-      var caller = new JobCaller(services.catalog(), job.user(), definition, work, fresh, files);
-
-      new Writes(new Scope(services, caller, activity, definition.parameters()))
-          .run(definition.statement());
-      // A job that wrote no row still commits its receipt.
-      work.change(_ -> {});
-
+    JobDefinition current = races.next();
+    try (var work = JobSnapshots.begin(services, current)) {
+      names = new MeaningLog(current.meaningsIn(work.catalog(), job.user()));
+      var caller =
+          new JobCaller(services.catalog(), job.user(), current, work, names, fresh, files);
+      new Writes(new Scope(services, caller, activity, current.parameters()))
+          .run(current.statement());
+      // This also lets a job that wrote no row commit its receipt.
+      work.changeTables().actFor(job.name());
       work.commit(this::markCommitted);
     }
   }
@@ -195,11 +196,15 @@ final class JobRun {
     Edit outcome =
         catalog -> {
           saveProgress(catalog, 0);
-          catalog.apply(latest -> Claim.release(job.name(), latest));
-          if (!again) {
-            job.held(catalog)
-                .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.stoppedBy(error)));
-          }
+          job.held(catalog)
+              .ifPresent(
+                  now -> {
+                    if (again) {
+                      now.releaseClaim(catalog);
+                    } else {
+                      now.stop(catalog, error);
+                    }
+                  });
         };
     try {
       services.catalog().commit(outcome::changeOf);

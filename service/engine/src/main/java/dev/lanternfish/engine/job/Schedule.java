@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
 import java.time.Instant;
@@ -36,10 +37,14 @@ public record Schedule(
     return template.settings().timeZone();
   }
 
-  boolean isSubmittedAs(Schedule other) {
+  boolean isRepeatedBy(Schedule other, Draft catalog) {
     return user.equals(other.user)
         && cron.equals(other.cron)
-        && template.isOf(other.template.statement(), other.template.parameters());
+        && template.isRepeatedBy(other.template, catalog);
+  }
+
+  Schedule with(Meanings meanings) {
+    return new Schedule(name, user, cron, template.with(meanings), next);
   }
 
   Schedule dueAfter(Instant time) {

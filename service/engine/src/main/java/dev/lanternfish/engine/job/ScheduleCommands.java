@@ -8,11 +8,13 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -32,14 +34,18 @@ final class ScheduleCommands {
 
   /** The same SUBMIT again does nothing, at any time. */
   void create(String name, String cron, JobDefinition definition, Work trial) {
-    var schedule =
-        new Schedule(name, scope.user(), cron, definition.at(definition.now(), 0), null)
-            .dueAfter(Instant.now());
+    var schedule = new Schedule(name, scope.user(), cron, definition, null).dueAfter(Instant.now());
     if (exists(trial.catalog(), schedule)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return;
     }
-    definition.check(scope.services(), scope.user(), trial);
+    Meanings meanings =
+        definition
+            .startingOn(trial, InstantSource.system())
+            .check(scope.services(), scope.user(), trial);
+    if (meanings.includeTemporary()) {
+      throw SqlException.unsupported("a schedule that uses a temporary table, view or function");
+    }
     commit.accept(
         catalog -> {
           if (!exists(catalog, schedule)) {
@@ -48,7 +54,7 @@ final class ScheduleCommands {
                   SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                   "at most " + MAX_SCHEDULES + " jobs can have a schedule");
             }
-            schedule.put(catalog);
+            schedule.with(meanings).put(catalog);
           }
         });
   }
@@ -56,7 +62,7 @@ final class ScheduleCommands {
   private static boolean exists(Draft catalog, Schedule wanted) {
     Optional<Schedule> found = catalog.get(Schedule.KEYSPACE, wanted.name());
     if (found.isPresent()
-        ? !found.get().isSubmittedAs(wanted)
+        ? !found.get().isRepeatedBy(wanted, catalog)
         : catalog.contains(JobEntry.KEYSPACE, wanted.name())) {
       throw JobCommands.nameIsTaken(wanted.name());
     }

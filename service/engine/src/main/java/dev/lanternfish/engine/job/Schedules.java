@@ -5,10 +5,12 @@ import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Work;
+import dev.lanternfish.engine.query.Meanings;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.scheduler.protocol.Failure;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +27,8 @@ public final class Schedules {
 
   private static final int KEPT_RUNS = 60;
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
+
+  private record Start(JobEntry run, JobDefinition definition) {}
 
   private final Services services;
   private final Jobs jobs;
@@ -43,13 +47,14 @@ public final class Schedules {
   }
 
   /** One that cannot start for now stays due, and its error is thrown after the others' turns. */
-  public void startDueRuns(Instant now) {
+  public void startDueRuns(InstantSource clock) {
     SqlException trouble = null;
     var catalog = new Draft(services.catalog().cached());
     for (Schedule schedule : catalog.list(Schedule.KEYSPACE)) {
-      if (isDue(catalog, schedule, now) && jobs.runningJobs().size() < Jobs.MAX_RUNNING) {
+      if (isDue(catalog, schedule, clock.instant())
+          && jobs.runningJobs().size() < Jobs.MAX_RUNNING) {
         try {
-          start(schedule, now);
+          start(schedule, clock);
         } catch (SqlException e) {
           trouble = e;
         }
@@ -66,15 +71,16 @@ public final class Schedules {
         && catalog.get(JobEntry.KEYSPACE, schedule.name()).filter(JobEntry::isRunning).isEmpty();
   }
 
-  private void start(Schedule due, Instant now) {
+  private void start(Schedule due, InstantSource clock) {
     try (var trial = services.begin()) {
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, now)) {
+      if (!isDue(trial.catalog(), due, clock.instant())) {
         return;
       }
-      JobDefinition definition = due.template().at(now, trial.catalogVersion());
-      JobEntry run = JobEntry.submitted(due.name(), due.user(), services.coordinators().self());
-      Optional<SqlException> mistake = mistakeIn(definition, due.user(), trial);
+      Start checked = check(due, trial, clock);
+      JobDefinition definition = checked.definition();
+      Meanings meanings = definition.meaningsIn(trial.catalog(), due.user());
+
       Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
       Edit start =
           catalog -> {
@@ -90,11 +96,11 @@ public final class Schedules {
             if (schedule.isPresent()
                 && previous.map(JobEntry::epoch).equals(last.map(JobEntry::epoch))) {
               previous.ifPresent(ended -> archive(catalog, due, ended));
-              schedule.get().dueAfter(now).put(catalog);
-              definition.submit(catalog, mistake.map(run::stoppedBy).orElse(run), trial);
+              schedule.get().with(meanings).dueAfter(clock.instant()).put(catalog);
+              definition.submit(catalog, checked.run(), trial);
             }
           };
-      services.catalog().bookmark(definition.catalogVersion());
+      services.catalog().bookmark(trial.catalogVersion());
       services.catalog().commit(start::changeOf);
       LOG.info("Schedule {} was due at {}", due.name(), due.next());
       last.ifPresent(ended -> JobFiles.deleteSoon(services, ended));
@@ -102,17 +108,23 @@ public final class Schedules {
     jobs.reconcile();
   }
 
-  /** A run that cannot start is recorded as failed, unless it is the store that is at fault. */
-  private Optional<SqlException> mistakeIn(JobDefinition definition, String user, Work trial) {
+  /**
+   * A run that cannot start is recorded as failed and has no snapshot, unless it is the store that
+   * is at fault.
+   */
+  private Start check(Schedule due, Work trial, InstantSource clock) {
+    JobEntry run = JobEntry.submitted(due.name(), due.user(), services.coordinators().self());
+    JobDefinition template =
+        due.template().with(due.template().meaningsIn(trial.catalog(), due.user()));
     try {
-      definition.check(services, user, trial);
-      return Optional.empty();
+      JobDefinition definition = template.startingOn(trial, clock);
+      return new Start(run, definition.with(definition.check(services, due.user(), trial)));
     } catch (RuntimeException e) {
       SqlException error = SqlException.from(e);
       if (Failure.passes(error)) {
         throw e;
       }
-      return Optional.of(error);
+      return new Start(run.stoppedBy(error), template);
     }
   }
 

@@ -1,55 +1,124 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.Work;
-import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.engine.query.Meanings;
+import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.Claim;
 import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one run does about commits that it has lost to other writers of its target. It goes on with
- * the target as it now stands, and so does again only the pieces whose input has changed. Its other
- * tables stay as they were.
+ * What one run does about commits that it has lost to other writers. It moves the whole job to a
+ * new snapshot and {@code now()}, and so does again only the pieces whose input has changed.
  */
 final class TargetRaces {
   private static final int BEFORE_CLAIMING = 3;
   private static final Duration CLAIM = Duration.ofMinutes(15);
 
-  private final Catalog catalog;
+  private record Loss(TableName table, Meanings meanings) {}
+
+  private final Services services;
   private final JobEntry job;
-  private @Nullable TableName target;
+
+  /** A new materialized view can only lose to a change of its sources, which it must not claim. */
+  private final boolean racesForTarget;
+
+  private JobDefinition definition;
+  private @Nullable Loss pending;
+  private @Nullable Instant claimEnds;
   private boolean lostToInserts;
   private int lost;
 
-  TargetRaces(Catalog catalog, JobEntry job) {
-    this.catalog = catalog;
+  TargetRaces(Services services, JobEntry job, JobDefinition definition) {
+    this.services = services;
     this.job = job;
+    this.definition = definition;
+    racesForTarget = !(definition.statement() instanceof DataStatement.CreateMaterializedView);
   }
 
-  void lost(ConflictException.Race race) {
-    target = race.table();
+  void lost(ConflictException.Race race, Meanings meanings) {
+    pending = new Loss(race.table(), meanings);
     lostToInserts |= race.toInsert();
     lost++;
   }
 
-  /** Readies a transaction that has just begun. */
-  void prepare(Work work) {
-    TableName table = target;
-    if (table == null) {
-      return;
+  /** What the next try is to run. */
+  JobDefinition next() {
+    if (pending instanceof Loss loss) {
+      if (racesForTarget && lost >= BEFORE_CLAIMING) {
+        claim(loss.table());
+      }
+      move(loss);
+      pending = null;
     }
-    if (lost >= BEFORE_CLAIMING) {
-      var claim = new Claim(job.name(), Instant.now().plus(CLAIM), lostToInserts);
-      catalog.commit(
-          newest -> {
-            job.requireHeld(new Draft(newest));
-            return claim.on(table, newest);
+    return definition;
+  }
+
+  private void claim(TableName table) {
+    if (claimEnds == null) {
+      claimEnds = Instant.now().plus(CLAIM);
+    }
+    var claim = new Claim(job.name(), claimEnds, lostToInserts);
+    commit(catalog -> catalog.apply(newest -> claim.on(table, newest)));
+  }
+
+  private void move(Loss loss) {
+    try (Work trial = services.begin()) {
+      job.requireHeld(trial.catalog());
+      // An earlier move whose reply was lost may have been stored.
+      definition = trial.catalog().require(JobDefinition.KEYSPACE, job.name());
+      if (!hasChanged(loss.table(), trial)) {
+        return;
+      }
+      JobDefinition unchecked = definition.with(loss.meanings()).movedTo(trial, loss.table());
+      JobSnapshots.addDropped(services, unchecked, trial);
+      JobDefinition moved = unchecked.with(unchecked.check(services, job.user(), trial));
+      services.catalog().bookmark(trial.catalogVersion());
+      commit(
+          catalog -> {
+            catalog.put(JobDefinition.KEYSPACE, job.name(), moved);
+            JobSnapshots.pinLater(catalog, job.name(), trial);
           });
+      definition = moved;
     }
-    work.changeTables().catchUp(table, job.name());
+  }
+
+  /** It has not if the job only gave way to another's claim. Throws if it is another table now. */
+  private boolean hasChanged(TableName name, Work newest) {
+    try (Work last = JobSnapshots.begin(services, definition)) {
+      Table seen = find(last, name).orElseThrow(() -> JobSnapshots.changed(name));
+      Table now =
+          find(newest, name)
+              .filter(table -> !racesForTarget || table.continues(seen))
+              .orElseThrow(() -> JobSnapshots.changed(name));
+      return !now.source().equals(seen.source());
+    }
+  }
+
+  private static Optional<Table> find(Work work, TableName name) {
+    return work.catalog()
+        .get(Keyspace.RELATIONS, JobSnapshots.key(name))
+        .filter(relation -> relation.body() instanceof RelationEntry.Stored)
+        .map(work::table);
+  }
+
+  private void commit(Edit edit) {
+    services
+        .catalog()
+        .commit(
+            newest -> {
+              job.requireHeld(new Draft(newest));
+              return edit.changeOf(newest);
+            });
   }
 }

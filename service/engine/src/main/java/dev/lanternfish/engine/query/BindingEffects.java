@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.catalog.RelationEntry;
@@ -104,16 +103,10 @@ final class BindingEffects {
     for (String gateway : gateways) {
       // The cluster deals out permits only for the gateways that are committed.
       if (!committed.contains(Keyspace.GATEWAYS, gateway)) {
-        String action = "calling the new gateway \"" + gateway + "\"";
-        if (scope.refreshing().isPresent()) {
-          throw new SqlException(
-              SqlState.ACTIVE_SQL_TRANSACTION,
-              "commit before " + action + " in a materialized view");
-        }
-        scope.caller().commitBefore(action);
-        return true;
+        scope.caller().requireCommitted("calling the new gateway \"" + gateway + "\"");
       }
     }
+
     return false;
   }
 }

@@ -47,6 +47,9 @@ public interface Caller extends Submitter {
   /** Where roles, grants and models are read: the newest, whatever snapshot the tables have. */
   Draft definitions();
 
+  /** What the statement's names have meant, in this binding and in earlier ones. */
+  MeaningLog meanings();
+
   /** The files found for each call of a {@code read_} function, which a job keeps. */
   Map<String, ScanSource> pinnedFiles();
 
@@ -57,11 +60,11 @@ public interface Caller extends Submitter {
     return make.get();
   }
 
-  /**
-   * Commits what an implicit transaction has staged so far, for an action that other nodes can only
-   * take on committed state. Inside BEGIN it fails if anything is staged.
-   */
-  void commitBefore(String action);
+  /** Fails with 25001 if anything is staged, since other nodes act only on what is committed. */
+  void requireCommitted(String action);
+
+  /** Throws unless the caller's user may still log in under this catalog. */
+  default void checkSession(Draft committed) {}
 
   void notice(Notice notice);
 }

@@ -10,6 +10,8 @@ import dev.lanternfish.engine.catalog.Need;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RelationEntry;
 import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.query.Meanings.Use;
+import dev.lanternfish.engine.settings.Settings;
 import dev.lanternfish.engine.system.BuiltInTable;
 import dev.lanternfish.engine.system.BuiltInTables;
 import dev.lanternfish.plan.ScanSource;
@@ -20,7 +22,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds relations by a statement's search path, and decides where new ones go. */
+/**
+ * Finds relations by a statement's search path, and decides where new ones go. A statement that is
+ * bound again keeps its {@link Meanings}.
+ */
 public final class Names {
   public static final String TEMPORARY_ALIAS = "pg_temp";
 
@@ -34,12 +39,30 @@ public final class Names {
     return SchemaEntry.temporary(scope.caller().processId());
   }
 
-  /** The schemas of the search path that exist and that the user may use. */
+  /** The schemas of the search path that existed, and that the user could use, at first. */
   public List<String> searchPath() {
-    Draft catalog = scope.catalog();
-    Draft definitions = scope.caller().definitions();
-    Principal principal = scope.principal();
-    return scope.caller().settings().searchPath(scope.user()).stream()
+    Caller caller = scope.caller();
+    return meanings()
+        .searchPath(
+            () ->
+                usableSchemas(
+                    caller.settings().searchPath(scope.user()),
+                    scope.catalog(),
+                    caller.definitions(),
+                    scope.principal()));
+  }
+
+  /** What {@link #searchPath} gave a session with these settings, under this catalog. */
+  public static List<String> searchPathIn(Draft catalog, Settings settings, String user) {
+    List<String> path = settings.searchPath(user);
+    return catalog.contains(Keyspace.ROLES, user)
+        ? usableSchemas(path, catalog, catalog, Principal.of(catalog, user))
+        : path;
+  }
+
+  private static List<String> usableSchemas(
+      List<String> path, Draft catalog, Draft definitions, Principal principal) {
+    return path.stream()
         .filter(
             name ->
                 BuiltInTables.isSchema(name)
@@ -58,37 +81,57 @@ public final class Names {
 
   /** The full name of the table, view or built-in table that a name stands for. */
   public Optional<QualifiedName> resolve(QualifiedName name) {
-
     Draft catalog = scope.catalog();
-    return schemasOf(name).stream()
-        .map(schema -> new QualifiedName(schema, name.name()))
-        .filter(
-            full ->
-                BuiltInTables.find(full).isPresent()
-                    || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
-        .findFirst()
-        .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()))
-        .or(
-            () ->
-                FunctionName.isUnique(name)
-                    ? onlyFunction(FunctionName.plain(name))
-                    : Optional.empty());
+    List<String> schemas = schemasOf(Use.RELATION, name);
+    Optional<QualifiedName> found =
+        schemas.stream()
+            .map(schema -> new QualifiedName(schema, name.name()))
+            .filter(
+                full ->
+                    BuiltInTables.find(full).isPresent()
+                        || catalog.contains(Keyspace.RELATIONS, RelationEntry.key(full)))
+            .findFirst()
+            .map(full -> new QualifiedName(usable(requireNonNull(full.schema())), full.name()))
+            .or(
+                () ->
+                    FunctionName.isUnique(name)
+                        ? onlyFunction(schemas, FunctionName.plain(name))
+                        : Optional.empty());
+    found.ifPresent(full -> meanings().add(Use.RELATION, name, requireNonNull(full.schema())));
+    return found;
   }
 
-  private List<String> schemasOf(QualifiedName name) {
-    return name.schema() == null ? visibleSchemas() : List.of(usable(name.schema()));
+  private List<String> schemasOf(Use use, QualifiedName name) {
+    if (name.schema() != null) {
+      return List.of(usable(name.schema()));
+    }
+    List<String> meant = meanings().schemasOf(use, name);
+    return meant.isEmpty()
+        ? visibleSchemas()
+        : visibleSchemas().stream().filter(meant::contains).toList();
   }
 
   /** The functions that a call of this name may mean, in the order of the search path. */
   List<RelationEntry> functions(QualifiedName name) {
-    return schemasOf(name).stream()
+    return overloads(schemasOf(Use.CALL, name), name);
+  }
+
+  /** Notes which of its {@link #functions} a call has chosen, if the user may use its schema. */
+  void call(QualifiedName written, QualifiedName signature) {
+    meanings()
+        .add(Use.CALL, FunctionName.plain(written), usable(requireNonNull(signature.schema())));
+  }
+
+  private List<RelationEntry> overloads(List<String> schemas, QualifiedName name) {
+    return schemas.stream()
         .flatMap(
             schema -> scope.catalog().overloads(new QualifiedName(schema, name.name())).stream())
         .toList();
   }
 
-  private Optional<QualifiedName> onlyFunction(QualifiedName name) {
-    List<RelationEntry> all = functions(name);
+  private Optional<QualifiedName> onlyFunction(List<String> schemas, QualifiedName name) {
+    List<RelationEntry> all = overloads(schemas, name);
+
     if (all.stream().map(RelationEntry::name).distinct().count() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_FUNCTION,
@@ -137,9 +180,15 @@ public final class Names {
 
   /** The full name of a relation that is to be made, if the user may make it there. */
   public QualifiedName forCreation(QualifiedName name, boolean temporary) {
+    String schema = schemaFor(name, temporary);
+    meanings().add(Use.CREATION, name, schema);
+    return new QualifiedName(schema, name.name());
+  }
+
+  private String schemaFor(QualifiedName name, boolean temporary) {
     String written = name.schema() == null ? null : usable(name.schema());
     if (temporarySchema().equals(written) || (temporary && written == null)) {
-      return new QualifiedName(temporarySchema(), name.name());
+      return temporarySchema();
     }
     if (temporary) {
       throw new SqlException(
@@ -152,7 +201,7 @@ public final class Names {
     }
     scope.catalog().require(Keyspace.SCHEMAS, schema);
     scope.require(new Need.OnSchema(schema, Privilege.CREATE));
-    return new QualifiedName(schema, name.name());
+    return schema;
   }
 
   public Optional<String> currentSchema() {
@@ -167,6 +216,10 @@ public final class Names {
       scope.require(new Need.OnSchema(schema, Privilege.USAGE));
     }
     return schema;
+  }
+
+  private MeaningLog meanings() {
+    return scope.caller().meanings();
   }
 
   private static SqlException noSchema() {

@@ -283,8 +283,7 @@ public final class StatementCatalog implements CatalogView {
   @Override
   public CatalogView insideFunction(UserFunction function) {
     if (inside == null) {
-      scope.require(
-          new Need.OnSchema(requireNonNull(function.signature().schema()), Privilege.USAGE));
+      scope.names().call(function.written(), function.signature());
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
     RelationEntry entry = entry(function.signature());

@@ -12,6 +12,7 @@ import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Caller;
+import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.engine.query.Scope;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -60,6 +61,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
   private final Map<String, ScanSource> files = new HashMap<>();
+  private MeaningLog meanings = new MeaningLog();
 
   EngineSession(
       Services services,
@@ -288,6 +290,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public MeaningLog meanings() {
+    return meanings;
+  }
+
+  @Override
   public Map<String, ScanSource> pinnedFiles() {
     return files;
   }
@@ -298,8 +305,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public void commitBefore(String action) {
-    transaction.commitBefore(action);
+  public void requireCommitted(String action) {
+    transaction.requireCommitted(action);
   }
 
   @Override
@@ -384,7 +391,9 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     portals.values().forEach(Portal::committed);
   }
 
-  Scope startStatement(Activity activity, List<Expr.Constant> parameters) {
+  Scope startStatement(Activity activity, List<Expr.Constant> parameters, MeaningLog names) {
+    names.startBinding();
+    meanings = names;
     transaction.startStatement();
     files.clear();
     return new Scope(services, this, activity, parameters);

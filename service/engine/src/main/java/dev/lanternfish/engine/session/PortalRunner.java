@@ -11,6 +11,7 @@ import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
 import dev.lanternfish.engine.query.Scope;
@@ -91,7 +92,8 @@ final class PortalRunner {
         session.checkNotCutOff();
       }
       transaction.rerun().begin(statement);
-      tag = persist(activity, () -> attempt(portal, resumed, maxRows, isLast));
+      var names = new MeaningLog();
+      tag = persist(activity, () -> attempt(portal, names, resumed, maxRows, isLast));
       if (tag.isPresent()) {
         end(portal);
       }
@@ -124,10 +126,10 @@ final class PortalRunner {
   }
 
   private Optional<String> attempt(
-      Portal portal, boolean resumed, long maxRows, BooleanSupplier isLast) {
+      Portal portal, MeaningLog names, boolean resumed, long maxRows, BooleanSupplier isLast) {
     Statement statement = requireNonNull(portal.statement());
     boolean described = portal.shape().isPresent();
-    Result result = resumed ? portal.cursor().rows() : open(portal, statement, maxRows);
+    Result result = resumed ? portal.cursor().rows() : open(portal, statement, names, maxRows);
     if (!described) {
       portal.shape().ifPresent(client::describe);
     }
@@ -142,7 +144,8 @@ final class PortalRunner {
       transaction
           .rerun()
           .add(
-              new Rerun.Told(statement, portal.parameters(), transaction.allSettings(), tag.get()));
+              new Rerun.Told(
+                  statement, portal.parameters(), names, transaction.allSettings(), tag.get()));
     }
     return tag;
   }
@@ -153,12 +156,12 @@ final class PortalRunner {
         .persist(
             activity,
             step,
-            transaction::closeWork,
+            transaction::restart,
             told -> transaction.withSettings(told.settings(), () -> repeat(activity, told)));
   }
 
   private String repeat(Activity activity, Rerun.Told told) {
-    Scope scope = session.startStatement(activity, told.parameters());
+    Scope scope = session.startStatement(activity, told.parameters(), told.names());
     return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
   }
 
@@ -175,7 +178,9 @@ final class PortalRunner {
               activity,
               () ->
                   dispatcher.describe(
-                      start(activity, statement, List.of()), statement, declaredTypes));
+                      start(activity, statement, List.of(), new MeaningLog()),
+                      statement,
+                      declaredTypes));
       checkNotStopped();
       return signature;
     } catch (SqlException e) {
@@ -194,7 +199,7 @@ final class PortalRunner {
   void declare(Portal portal, DataStatement.Query query) {
     begin(portal, query);
     try {
-      open(portal, query, 1);
+      open(portal, query, new MeaningLog(), 1);
     } catch (RuntimeException | Error e) {
       fail(portal, e);
       throw e;
@@ -247,8 +252,9 @@ final class PortalRunner {
     }
   }
 
-  private Scope start(Activity activity, Statement statement, List<Expr.Constant> parameters) {
-    Scope scope = session.startStatement(activity, parameters);
+  private Scope start(
+      Activity activity, Statement statement, List<Expr.Constant> parameters, MeaningLog names) {
+    Scope scope = session.startStatement(activity, parameters, names);
     if (statement instanceof DataStatement.Query query && Monitoring.isStoreSilent(scope)) {
       transaction.skipStoreIf(() -> Monitoring.onlyWatches(scope, query));
     }
@@ -331,8 +337,8 @@ final class PortalRunner {
     }
   }
 
-  private Result open(Portal portal, Statement statement, long maxRows) {
-    Scope scope = start(requireNonNull(portal.activity()), statement, portal.parameters());
+  private Result open(Portal portal, Statement statement, MeaningLog names, long maxRows) {
+    Scope scope = start(requireNonNull(portal.activity()), statement, portal.parameters(), names);
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {

@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.engine.activity.Activity;
+import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
@@ -37,7 +38,11 @@ final class Rerun {
 
   /** A statement whose tag the client has been sent. */
   record Told(
-      Statement statement, List<Expr.Constant> parameters, SessionSettings settings, String tag) {}
+      Statement statement,
+      List<Expr.Constant> parameters,
+      MeaningLog names,
+      SessionSettings settings,
+      String tag) {}
 
   private final List<Told> told = new ArrayList<>();
   private long keptCharacters;

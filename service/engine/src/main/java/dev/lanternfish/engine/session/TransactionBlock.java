@@ -71,6 +71,9 @@ final class TransactionBlock {
   /** Why a SAVEPOINT failed, until the client rolls back to before it. */
   private @Nullable SqlException savepointFailure;
 
+  /** Whether the transaction runs again, and has yet to read the clock. */
+  private boolean restarted;
+
   /** Whether the running statement has yet to read the store. */
   private boolean stale;
 
@@ -149,7 +152,19 @@ final class TransactionBlock {
   }
 
   Instant started() {
+    if (restarted) {
+      // The clock is read after the snapshot, so no row that the statement sees is from its future.
+      work();
+      started = Instant.now().truncatedTo(ChronoUnit.MICROS);
+      restarted = false;
+    }
     return requireNonNull(started);
+  }
+
+  /** Discards what is staged. The next statement takes a new snapshot and a new {@code now()}. */
+  void restart() {
+    closeWork();
+    restarted = true;
   }
 
   /** The store is read only once a statement needs the catalog. */
@@ -279,16 +294,17 @@ final class TransactionBlock {
     }
   }
 
-  /** See {@link Caller#commitBefore}. */
-  void commitBefore(String action) {
-    if (work == null || !work.hasChanges()) {
-      return;
-    }
-    if (status != Status.IDLE) {
+  /** See {@link Caller#requireCommitted}. */
+  void requireCommitted(String action) {
+    if (work != null && work.hasChanges()) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "commit this transaction's changes before " + action);
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "commit this transaction's changes before "
+              + action
+              + (status == Status.IDLE
+                  ? ": statements that are sent together are one transaction, so send this one separately"
+                  : ""));
     }
-    commitWork();
   }
 
   void fail() {
@@ -362,11 +378,11 @@ final class TransactionBlock {
     savepointFailure = null;
     settingsAtStart = settings;
     started = null;
+    restarted = false;
     status = Status.IDLE;
   }
 
-  /** Discards what is staged. The next statement takes a new snapshot. */
-  void closeWork() {
+  private void closeWork() {
     newest = null;
     if (work != null) {
       work.close();

@@ -29,6 +29,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -142,7 +143,7 @@ public final class ScriptedCoordinator implements AutoCloseable {
   /** Starts the scheduled runs that are due at a time. */
   void tick(Instant time) {
     catalog.snapshot();
-    coordinator.startScheduledJobs(time);
+    coordinator.startScheduledJobs(InstantSource.fixed(time));
   }
 
   Plan nextPlan() throws InterruptedException {

@@ -1,0 +1,11 @@
+# T1. A job that creates a materialized view never ends, and blocks changes of its sources
+
+Status: fixed
+Found by: an independent tester (a model), on commits and jobs
+Test: `RebindingTest.aNewViewWhoseSourcesAreAlteredEndsOnOneSnapshot`
+
+With two sources altered, each try caught up with one and lost to the other, and renewed a claim on both. With one altered, the
+view mixed two snapshots.
+
+The job now [moves as a whole](J1-job-reads-two-snapshots.md), so one more try is enough. A new view has no target to race for,
+and claims nothing. Any other run sets its claim's end once, 15 minutes after it first claims.

@@ -1,0 +1,11 @@
+# Z5. A query string succeeds, but half of its transaction is lost
+
+Status: fixed
+Found by: an independent tester (a model), on suspected faults of reruns
+Test: `RebindingTest.aQueryStringThatFailsCommitsNothing`
+
+A string made a gateway, ran `EXPLAIN ANALYZE INSERT` on it, and then met a conflict. It succeeded without the inserted rows. The
+early commit for the gateway reset `Rerun`, which forgot that the running statement could not be repeated.
+
+The fix of [K1](K1-failed-query-string-commits.md) removes that commit, the only one in the middle of a statement. The test's last
+case shows that the string is refused.

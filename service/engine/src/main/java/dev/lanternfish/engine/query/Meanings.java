@@ -1,0 +1,80 @@
+package dev.lanternfish.engine.query;
+
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.engine.catalog.RelationEntry;
+import dev.lanternfish.engine.catalog.SchemaEntry;
+import dev.lanternfish.engine.system.BuiltInTables;
+import dev.lanternfish.sql.statement.QualifiedName;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schemas in which a statement's names were first found. A later binding looks only there, so
+ * it finds the relation that now has the same full name, or none.
+ *
+ * @param searchPath the schemas that existed and that the user could use; null until it is needed
+ */
+public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
+  static final Meanings NONE = new Meanings(null, List.of());
+
+  public enum Use {
+    RELATION,
+    CALL,
+    CREATION
+  }
+
+  /** A call has one for each schema whose function it chose. */
+  public record Meaning(Use use, QualifiedName written, String schema) {
+    boolean isTemporary() {
+      return schema.startsWith(SchemaEntry.TEMPORARY_PREFIX);
+    }
+
+    private List<RelationEntry> entriesIn(Draft catalog, String other) {
+      var full = new QualifiedName(other, written.name());
+      return switch (use) {
+        case RELATION -> catalog.get(Keyspace.RELATIONS, RelationEntry.key(full)).stream().toList();
+        case CALL -> catalog.overloads(full);
+        case CREATION -> List.of();
+      };
+    }
+  }
+
+  /** Those of a statement that has not been bound yet. */
+  public static Meanings along(List<String> searchPath) {
+    return new Meanings(searchPath, List.of());
+  }
+
+  public boolean includeTemporary() {
+    return names.stream().anyMatch(Meaning::isTemporary);
+  }
+
+  /** The tables, views and functions that the names stand for in a catalog. */
+  public List<RelationEntry> entriesIn(Draft catalog) {
+    return names.stream().flatMap(name -> name.entriesIn(catalog, name.schema()).stream()).toList();
+  }
+
+  /** Whether the same text would mean the same to a session with this path and temporary schema. */
+  public boolean holdFor(List<String> path, String temporary, Draft catalog) {
+    return names.stream().allMatch(name -> holds(name, path, temporary, catalog));
+  }
+
+  private boolean holds(Meaning name, List<String> path, String temporary, Draft catalog) {
+    String qualifier = name.written().schema();
+    if (qualifier != null && !qualifier.equals(Names.TEMPORARY_ALIAS)) {
+      return true;
+    }
+    if (name.use() == Use.CREATION) {
+      return name.schema()
+          .equals(name.isTemporary() ? temporary : path.stream().findFirst().orElse(""));
+    }
+    // On the same path, a table that has since come to hide this one does not change the statement.
+    boolean settled = path.equals(searchPath) || BuiltInTables.isSchema(name.schema());
+    return Stream.concat(Stream.of(temporary), settled ? Stream.empty() : path.stream())
+        .filter(schema -> !name.entriesIn(catalog, schema).isEmpty())
+        .findFirst()
+        .map(name.schema()::equals)
+        .orElse(settled || path.contains(name.schema()));
+  }
+}

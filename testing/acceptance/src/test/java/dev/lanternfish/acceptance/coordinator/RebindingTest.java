@@ -1,0 +1,209 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.inBackground;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a job or a statement sees when it loses a race, and so is bound again. */
+@Timeout(120)
+class RebindingTest {
+  private static final AtomicInteger CASES = new AtomicInteger();
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
+
+  /** It names the test's schema and job, and tags its calls. */
+  private final String name = "case" + CASES.incrementAndGet();
+
+  @AutoClose private Sql owner;
+  @AutoClose private Sql other;
+
+  @BeforeEach
+  void createTables() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", false));
+    owner = cluster.connect();
+    other = cluster.connect();
+    owner.run("CREATE SCHEMA " + name);
+    for (Sql sql : List.of(owner, other)) {
+      sql.run("SET search_path = " + name + ", public");
+    }
+    owner.run("CREATE TABLE tickets AS SELECT id, 'old' AS body FROM generate_series(1, 3) id");
+    owner.run("CREATE TABLE digest AS SELECT id, 'old' AS body FROM generate_series(2, 4) id");
+  }
+
+  /**
+   * Runs a write, in which $slow is a true condition on an id, and holds its calls while another
+   * session acts. Gives the write's failure, or null.
+   */
+  private Throwable race(String write, String meanwhile) throws SQLException {
+    cluster.gateway().configure(Map.of("stalled", true));
+    CompletableFuture<Throwable> outcome =
+        inBackground(
+            owner,
+            write.replaceAll(
+                "\\$slow\\((.*?)\\)", "ai_complete('[tag:" + name + "] ' || $1) <> ''"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> outcome.isDone() || cluster.gateway().stats().tag(name).arrivals > 0);
+    assertThat(outcome).isNotDone();
+    other.run(meanwhile);
+    cluster.gateway().configure(Map.of("stalled", false));
+    return outcome.orTimeout(1, MINUTES).join();
+  }
+
+  private String asJob(String write) {
+    return "SUBMIT JOB %1$s AS %2$s; WAIT FOR JOB %1$s".formatted(name, write);
+  }
+
+  private String contents(String table) throws SQLException {
+    return other
+        .rows("SELECT string_agg(id || body, ' ' ORDER BY id) FROM " + table)
+        .getFirst()
+        .getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DELETE FROM digest d WHERE NOT EXISTS (SELECT FROM tickets WHERE id = d.id) AND $slow(d.id) | INSERT INTO tickets VALUES (9, 'new'); INSERT INTO digest VALUES (9, 'new'); UPDATE digest SET body = 'new' WHERE id = 2 | 2new 3old 9new
+          INSERT INTO digest SELECT * FROM tickets WHERE id NOT IN (SELECT id FROM digest) AND $slow(id) | DELETE FROM tickets WHERE id = 3; DELETE FROM digest WHERE id = 3; INSERT INTO digest VALUES (1, 'new') | 1new 2old 4old
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | UPDATE tickets SET body = 'new'; UPDATE digest SET body = 'new' | 2new 3new 4new
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | UPDATE tickets SET body = 'new'; UPDATE digest SET body = 'new'; ALTER TABLE tickets RENAME TO notes | 2new 3new 4new
+          UPDATE digest d SET body = t.body FROM tickets t WHERE t.id = d.id AND $slow(d.id) | DROP TABLE tickets; UPDATE digest SET body = 'new' | 2old 3old 4new
+          """)
+  void aJobThatLosesARaceReadsOneLaterSnapshot(String write, String meanwhile, String expected)
+      throws Exception {
+    assertThat(race(asJob(write), meanwhile)).isNull();
+    assertThat(contents("digest")).isEqualTo(expected);
+  }
+
+  @Test
+  void aJobKeepsTheTemporaryTableThatItsSessionReuses() throws Exception {
+    try (Sql session = cluster.connect()) {
+      session.run("CREATE TEMPORARY TABLE batch AS SELECT 2 AS id, 'first' AS body");
+      cluster.gateway().configure(Map.of("stalled", true));
+      session.run(
+          "SUBMIT JOB %1$s AS UPDATE %1$s.digest d SET body = b.body FROM batch b WHERE b.id = d.id AND ai_complete('%1$s' || d.id) <> ''"
+              .formatted(name));
+      session.run("UPDATE batch SET body = 'second'");
+      other.run("UPDATE digest SET body = 'new'");
+      cluster.gateway().configure(Map.of("stalled", false));
+      session.run("WAIT FOR JOB " + name);
+    }
+    assertThat(contents("digest")).isEqualTo("2first 3new 4new");
+  }
+
+  @Test
+  void aJobThatLosesARaceStillReadsItsTargetsPast() throws Exception {
+    String then = owner.rows("SELECT now()::text").getFirst().getFirst();
+    owner.run("UPDATE digest SET body = 'bad'");
+    String restore =
+        "UPDATE digest d SET body = o.body FROM digest FOR SYSTEM_TIME AS OF '%s' o WHERE o.id = d.id AND $slow(d.id)";
+    assertThat(race(asJob(restore.formatted(then)), "UPDATE digest SET body = 'worse'")).isNull();
+    assertThat(contents("digest")).isEqualTo("2old 3old 4old");
+  }
+
+  @Test
+  void aJobDoesNotGoOnWithAnotherTableOfItsTargetsName() throws Exception {
+    assertThat(
+            race(
+                asJob("DELETE FROM digest WHERE $slow(id)"),
+                "DROP TABLE digest; CREATE TABLE digest AS SELECT 7 AS id, 'new' AS body"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    assertThat(contents("digest")).isEqualTo("7new");
+  }
+
+  @Test
+  void aNewViewWhoseSourcesAreAlteredEndsOnOneSnapshot() throws Exception {
+    assertThat(
+            race(
+                asJob(
+                    "CREATE MATERIALIZED VIEW pairs AS SELECT id, t.body || d.body AS body FROM tickets t JOIN digest d USING (id) WHERE $slow(id)"),
+                """
+                ALTER TABLE tickets ADD region text DEFAULT 'eu'; UPDATE tickets SET body = 'a';
+                ALTER TABLE digest ADD region text DEFAULT 'eu'; UPDATE digest SET body = 'b'"""))
+        .isNull();
+    assertThat(contents("pairs")).isEqualTo("2ab 3ab");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aNewSnapshotComesWithANewTime(boolean job) throws Exception {
+    owner.run("ALTER TABLE digest ADD valid_from timestamptz DEFAULT '2999-01-01'");
+    String purge = "DELETE FROM digest WHERE valid_from > now() AND $slow(id)";
+    assertThat(
+            race(
+                job ? asJob(purge) : purge,
+                "INSERT INTO digest VALUES (9, 'new', now()); UPDATE digest SET body = 'x' WHERE id = 2"))
+        .isNull();
+    assertThat(contents("digest")).isEqualTo("9new");
+  }
+
+  @Test
+  void piecesThatReadTheTimeAreNotKeptForALaterOne() throws Exception {
+    owner.run("INSERT INTO digest VALUES (5, 'now')");
+    owner.run(
+        "UPDATE digest SET body = 'now' WHERE id < 5; ALTER TABLE digest ADD seen timestamptz");
+    assertThat(
+            race(
+                asJob("UPDATE digest SET seen = body::timestamptz WHERE $slow(id)"),
+                "UPDATE digest SET id = 6 WHERE id = 5"))
+        .isNull();
+    assertThat(other.number("SELECT count(DISTINCT seen) FROM digest")).isEqualTo(1);
+  }
+
+  @Test
+  void aJobsTimeIsThatOfItsOwnSubmit() throws Exception {
+    String chain =
+        asJob("DELETE FROM tickets WHERE $slow(id)")
+            + "; SUBMIT JOB chained AS DELETE FROM digest WHERE valid_from > now(); WAIT FOR JOB chained";
+    owner.run("ALTER TABLE digest ADD valid_from timestamptz DEFAULT '2999-01-01'");
+    assertThat(race(chain, "INSERT INTO digest VALUES (9, 'new', now())")).isNull();
+    assertThat(contents("digest")).isEqualTo("9new");
+  }
+
+  @Test
+  void aStatementThatRunsAgainDoesNotFindTheTableThatItsOwnHid() throws Exception {
+    owner.run(
+        "CREATE TABLE public.hidden AS SELECT * FROM digest; ALTER TABLE digest RENAME TO hidden");
+    assertThat(race("DELETE FROM hidden WHERE $slow(id)", "DROP TABLE hidden"))
+        .hasFieldOrPropertyWithValue("SQLState", "42P01");
+    assertThat(contents("public.hidden")).isEqualTo("2old 3old 4old");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SUBMIT JOB reload AS CREATE TABLE tickets AS SELECT 1
+          SUBMIT JOB reload AS INSERT INTO digest SELECT * FROM tickets; SELECT 1 / 0
+          SUBMIT JOB reload SCHEDULE 'typo' AS DELETE FROM digest
+          RESUME JOB typo
+          CREATE GATEWAY fresh WITH (url = 'http://127.0.0.1:9/v1'); CREATE MODEL fresh WITH (gateway = 'fresh'); SELECT ai_complete('a', model => 'fresh') FROM tickets WHERE 1 / (id - id) = 1
+          """)
+  void aQueryStringThatFailsCommitsNothing(String rest) throws Exception {
+    assertFails(owner, "DELETE FROM digest; " + rest, "25001");
+    assertThat(contents("digest")).isEqualTo("2old 3old 4old");
+  }
+}
