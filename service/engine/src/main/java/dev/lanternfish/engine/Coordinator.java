@@ -65,6 +65,8 @@ public final class Coordinator implements Backend, AutoCloseable {
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CLEANING_INTERVAL = Duration.ofMinutes(30);
 
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
+
   private final Services services;
   private final Jobs jobs;
   private final JobMeters jobMeters;
@@ -85,7 +87,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     var usage = new UsageLedger(catalog, coordinators);
     var limits = new DailyLimits(catalog, coordinators, usage);
     var tables = new Tables(storage, catalog);
-    var audit = new AuditLog(tables, storage, coordinators);
+    var audit = new AuditLog(tables, catalog, storage, coordinators);
     logins = new Logins(catalog, audit, coordinators);
     services =
         new Services(
@@ -148,7 +150,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("renew-limits", LIMIT_INTERVAL, services.limits()::renew));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("enforce-revocations", REVOCATION_INTERVAL, this::enforceRevocations));
-    tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::flush));
+    tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::save));
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
     tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
     tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
@@ -197,11 +199,14 @@ public final class Coordinator implements Backend, AutoCloseable {
         .handle(method, target, table -> principal.mayRead(catalog, table));
   }
 
-  /** Leaves its jobs to another coordinator. */
+  /** Ends its statements, saves their records, and leaves its jobs to another coordinator. */
   @Override
   public void close() {
     tasks.forEach(Periodic::close);
+    var stopping = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+    sessions.terminateAll(stopping);
     jobs.close();
+    services.activities().endAll(STOP_PATIENCE, stopping);
     try {
       services.usage().save();
       services.audit().flush();

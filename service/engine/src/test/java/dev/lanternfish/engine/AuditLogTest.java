@@ -16,6 +16,7 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
+import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.Split;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AuditLogTest {
@@ -82,5 +84,32 @@ class AuditLogTest {
       audit.maintain(Instant.now());
       assertThat(read(audit)).isEmpty();
     }
+  }
+
+  @Test
+  void aCommitsRecordIsSavedOnceThoughItsCoordinatorWasTakenForLost() {
+    try (var cutOff = new ScriptedCoordinator("cut-off", store);
+        var other = new ScriptedCoordinator("other", store)) {
+      cutOff.run("CREATE SCHEMA first");
+      assertThat(rows(other.coordinator.audit())).isEqualTo(1);
+      cutOff.run("CREATE SCHEMA second");
+      assertThat(rows(cutOff.coordinator.audit())).isEqualTo(2);
+      assertThat(rows(other.coordinator.audit())).isEqualTo(2);
+      assertThat(new Catalog(store).snapshot().containsAny(Change.UNCOUNTED + "record/")).isFalse();
+    }
+  }
+
+  @Test
+  void aFloodOfLongStatementsLosesNoRecord() {
+    String flood = "DROP SCHEMA IF EXISTS absent /* " + "x".repeat(20_000) + " */ CASCADE";
+    try (var node = new ScriptedCoordinator("only", store)) {
+      IntStream.range(0, 4000).parallel().forEach(_ -> node.run(flood));
+      node.coordinator.audit().flush();
+      assertThat(rows(node.coordinator.audit())).isEqualTo(4000);
+    }
+  }
+
+  private long rows(AuditLog audit) {
+    return rowsInEachFile(audit).stream().mapToLong(Long::longValue).sum();
   }
 }

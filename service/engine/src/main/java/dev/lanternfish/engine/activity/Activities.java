@@ -1,18 +1,24 @@
 package dev.lanternfish.engine.activity;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditLog;
+import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Principal;
 import dev.lanternfish.engine.catalog.RoleEntry;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.catalog.Catalog;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,7 +47,7 @@ public final class Activities {
 
   record Cancel(String id, Principal by) {}
 
-  private record Running(long userId, Origin origin) {}
+  private record Running(long userId, Origin origin, PendingRecord record) {}
 
   private record Ended(QueryInfo query, long userId) {}
 
@@ -77,9 +83,42 @@ public final class Activities {
   }
 
   /** Starts to follow a statement. One that was not begun can still be ended, with no record. */
-  public void begin(Activity activity, Origin origin) {
+  @CanIgnoreReturnValue
+  public PendingRecord begin(Activity activity, Origin origin) {
+    if (!activity.isJob()) {
+      audit.awaitRoom();
+    }
     long userId = RoleEntry.idOf(new Draft(catalog.cached()), activity.user());
-    running.put(activity, new Running(userId, origin));
+    PendingRecord record =
+        audit.open(
+            () ->
+                StatementRecords.of(
+                    activity.info(coordinators.self().name(), false).finished(),
+                    activity.needs(),
+                    origin,
+                    userId));
+    running.put(activity, new Running(userId, origin, record));
+    return record;
+  }
+
+  /** The edit that makes a running statement's record part of its commit. */
+  public Edit recording(Activity activity) {
+    return audit.keep(Stream.ofNullable(running.get(activity)).map(Running::record).toList());
+  }
+
+  /** Waits for the running statements to end, and then ends the rest for this reason. */
+  public void endAll(Duration patience, SqlException reason) {
+    Stopwatch waited = Stopwatch.createStarted();
+    while (!running.isEmpty() && waited.elapsed().compareTo(patience) < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+    running.forEach(
+        (activity, state) -> {
+          // A commit that is under way may succeed, and then has the right record.
+          if (!state.record().isInCommit()) {
+            end(activity, reason);
+          }
+        });
   }
 
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
@@ -97,9 +136,10 @@ public final class Activities {
     if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", activity.id(), error);
     }
-    if (running.get(activity) instanceof Running(long userId, Origin origin)) {
+    if (running.get(activity)
+        instanceof Running(long userId, Origin origin, PendingRecord record)) {
       QueryInfo ended = activity.info(coordinators.self().name(), origin.listed());
-      audit.add(StatementRecords.of(ended, activity.needs(), origin, userId));
+      audit.add(record, StatementRecords.of(ended, activity.needs(), origin, userId));
       if (origin.listed()) {
         remember(activity, ended, userId);
       }

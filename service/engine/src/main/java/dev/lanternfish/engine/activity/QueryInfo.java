@@ -60,4 +60,23 @@ public record QueryInfo(
         failure,
         null);
   }
+
+  /** As it would be if it succeeded now. */
+  QueryInfo finished() {
+    return new QueryInfo(
+        id,
+        coordinator,
+        user,
+        job,
+        sql,
+        State.FINISHED,
+        started,
+        Instant.now(),
+        rows,
+        progress.completed(rows),
+        0,
+        sites,
+        null,
+        plan);
+  }
 }

@@ -1,6 +1,8 @@
 package dev.lanternfish.engine.audit;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
@@ -9,11 +11,14 @@ import dev.lanternfish.engine.Coordinators;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.catalog.ClusterSetting;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Quantities;
 import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.PageSink;
 import dev.lanternfish.tables.PageSource;
@@ -24,24 +29,31 @@ import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
-import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The store of records: an Iceberg table with no name in SQL, partitioned by day. A statement only
- * queues its record, and each coordinator appends its queue now and then. Thread-safe.
+ * queues its record, and each coordinator appends its queue now and then. A commit carries the
+ * records of its statements meanwhile, so that they outlive the coordinator. Thread-safe.
  */
 public final class AuditLog {
   public static final Duration FLUSH_INTERVAL = Duration.ofSeconds(10);
@@ -50,77 +62,112 @@ public final class AuditLog {
   private static final TableName TABLE = new TableName("system", "records");
   private static final List<Column> COLUMNS =
       Arrays.stream(Field.values()).map(Field::column).toList();
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int ROWS_IN_PAGE = 1000;
-  private static final Method<Boolean, Boolean> FLUSH =
-      new Method<>("audit.flush", Boolean.class, Boolean.class, Coordinators.TIMEOUT);
+  private static final Duration ROOM_PAUSE = Duration.ofMillis(10);
+
+  /** A transaction with more unsaved records than this saves them before its commit. */
+  private static final long MAX_BYTES_IN_COMMIT = 1 << 20;
+
+  /** How long a process that is gone may yet come back with records that others have saved. */
+  private static final Duration WRITER_MEMORY = Duration.ofDays(7);
+
+  /** Answers with the coordinator's incarnation. */
+  private static final Method<Boolean, Long> FLUSH =
+      new Method<>("audit.flush", Boolean.class, Long.class, Coordinators.TIMEOUT);
 
   private final Tables tables;
+  private final Catalog catalog;
   private final Storage storage;
   private final Coordinators coordinators;
+  private final RecordBook book;
+  private final RecordQueue queue = new RecordQueue();
+  private final AtomicLong lastId = new AtomicLong();
+  private final AtomicBoolean lightening = new AtomicBoolean();
   private final Object writing = new Object();
-  private final List<AuditRecord> queue = new ArrayList<>();
-  private long queuedBytes;
 
-  public AuditLog(Tables tables, Storage storage, Coordinators coordinators) {
+  public AuditLog(Tables tables, Catalog catalog, Storage storage, Coordinators coordinators) {
     this.tables = tables;
+    this.catalog = catalog;
     this.storage = storage;
     this.coordinators = coordinators;
+    book = new RecordBook(coordinators.self().incarnation());
     coordinators.answer(
         FLUSH,
         _ -> {
           flush();
-          return true;
+          return coordinators.self().incarnation();
         });
   }
 
+  /**
+   * Starts the record of a statement.
+   *
+   * @param ifCommitted what it is if the statement commits while it runs
+   */
+  public PendingRecord open(Supplier<AuditRecord> ifCommitted) {
+    return new PendingRecord(lastId.incrementAndGet(), () -> signed(ifCommitted.get()));
+  }
+
   /** Does not block. A record is lost only if the store has refused those before it for long. */
-  public synchronized void add(AuditRecord record) {
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      Metrics.counter("lanternfish.audit.dropped").increment();
-      return;
+  public void add(AuditRecord record) {
+    add(open(() -> record), record);
+  }
+
+  /** The same for the record of a statement that has ended. */
+  public void add(PendingRecord pending, AuditRecord record) {
+    queue.add(pending, signed(record));
+    lightenQueue();
+  }
+
+  /** Blocks while records come faster than a working store takes them. */
+  public void awaitRoom() {
+    while (queue.isOverfull()) {
+      lightenQueue();
+      Uninterruptibles.sleepUninterruptibly(ROOM_PAUSE);
     }
-    boolean wasLight = queuedBytes < MAX_QUEUED_BYTES / 4;
-    queue.add(record.with(Field.COORDINATOR, coordinators.self().name()));
-    queuedBytes += record.bytes();
-    if (wasLight && queuedBytes >= MAX_QUEUED_BYTES / 4) {
-      var _ = coordinators.ask(coordinators.self(), FLUSH, true);
+  }
+
+  /** The edit that makes these records part of a commit. */
+  public Edit keep(Collection<PendingRecord> records) {
+    Map<PendingRecord, AuditRecord> unsaved = new LinkedHashMap<>();
+    records.forEach(each -> each.content().ifPresent(record -> unsaved.put(each, record)));
+    if (unsaved.values().stream().mapToLong(AuditRecord::bytes).sum() > MAX_BYTES_IN_COMMIT) {
+      tryTo(this::flush);
     }
+    Edit keep = book.keep(unsaved);
+    return latest -> {
+      if (!retention(latest).isZero()) {
+        keep.apply(latest);
+      }
+    };
   }
 
   /** Commits what is queued, or leaves it queued and throws. */
   public void flush() {
     synchronized (writing) {
-      List<AuditRecord> batch;
-      synchronized (this) {
-        batch = List.copyOf(queue);
-      }
-      if (batch.isEmpty()) {
-        return;
-      }
-      try {
-        append(batch);
-      } catch (ConflictException _) {
-        // Another coordinator made the table first.
-        append(batch);
-      }
-      synchronized (this) {
-        queue.subList(0, batch.size()).clear();
-        queuedBytes -= batch.stream().mapToLong(AuditRecord::bytes).sum();
-      }
+      queue.saveWith(batch -> append(seen -> book.ofQueue(seen, batch)));
     }
+  }
+
+  /** Saves this coordinator's records, and those that lost ones left in their commits. */
+  public void save() {
+    flush();
+    adopt(gone());
   }
 
   /** The table with every coordinator's records so far, unless there have been none. */
   public Optional<ScanSource.Table> read(Work reader) {
-    coordinators.askAll(FLUSH, true);
+    List<Long> flushed = coordinators.askAll(FLUSH, true);
+    tryTo(() -> adopt(writer -> !flushed.contains(writer)));
     return reader.latest(TABLE).map(Table::source);
   }
 
   /** Removes the days that are past the retention period, and merges each day's small files. */
   public void maintain(Instant now) {
     try (Transaction transaction = tables.begin()) {
-      Duration retention = retention(transaction);
+      Edit forget = latest -> RecordBook.forget(latest, gone(), now.minus(WRITER_MEMORY));
+      transaction.update(forget::changeOf);
+      Duration retention = retention(new Draft(transaction.catalog()));
       if (retention.isZero()) {
         if (transaction.contains(TABLE)) {
           transaction.drop(TABLE);
@@ -167,31 +214,85 @@ public final class AuditLog {
     }
   }
 
-  private void append(List<AuditRecord> batch) {
-    try (Transaction transaction = tables.begin()) {
-      if (retention(transaction).isZero()) {
-        return;
-      }
-      Table table =
-          transaction
-              .table(TABLE)
-              .orElseGet(
-                  () ->
-                      transaction.create(
-                          TABLE, TableColumn.of(COLUMNS), Map.of("partitioning", "day(at)")));
-      List<SqlType> types = Lists.transform(COLUMNS, Column::type);
-      try (PageSink sink = storage.sink(table.writeTarget())) {
-        for (List<AuditRecord> part : Lists.partition(batch, ROWS_IN_PAGE)) {
-          sink.append(Values.page(types, part.stream().map(AuditRecord::row).toList()));
-        }
-        transaction.append(TABLE, sink.finish());
-      }
-      transaction.commit();
+  private AuditRecord signed(AuditRecord record) {
+    return record.with(Field.COORDINATOR, coordinators.self().name());
+  }
+
+  private void lightenQueue() {
+    if (queue.isHeavy() && lightening.compareAndSet(false, true)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              while (queue.isHeavy()) {
+                tryTo(this::flush);
+              }
+            } finally {
+              lightening.set(false);
+            }
+          });
     }
   }
 
-  private static Duration retention(Transaction transaction) {
-    return Quantities.duration(
-        ClusterSetting.AUDIT_RETENTION.get(new Draft(transaction.catalog())), ChronoUnit.DAYS);
+  private LongPredicate gone() {
+    Set<Long> live =
+        coordinators.peers().stream().map(Peer::incarnation).collect(Collectors.toSet());
+    return writer -> !live.contains(writer);
+  }
+
+  private void adopt(LongPredicate writers) {
+    if (RecordBook.hasCopies(new Draft(catalog.snapshot()), writers)) {
+      append(seen -> RecordBook.ofOthers(seen, writers));
+    }
+  }
+
+  private static void tryTo(Runnable save) {
+    try {
+      save.run();
+    } catch (SqlException e) {
+      LOG.warn("Some audit records will be saved later: {}", e.getMessage());
+    }
+  }
+
+  private void append(Function<Draft, RecordBook.Append> choice) {
+    try {
+      appendOnce(choice);
+    } catch (ConflictException _) {
+      // Another coordinator made the table first, or saved some of the records.
+      appendOnce(choice);
+    }
+  }
+
+  private void appendOnce(Function<Draft, RecordBook.Append> choice) {
+    try (Transaction transaction = tables.begin()) {
+      var seen = new Draft(transaction.catalog());
+      RecordBook.Append append = choice.apply(seen);
+      if (!retention(seen).isZero()) {
+        write(transaction, append.records());
+      } else if (!RecordBook.hasCopies(seen, _ -> true)) {
+        return;
+      }
+      transaction.commit(append.edit()::changeOf);
+    }
+  }
+
+  private void write(Transaction transaction, List<AuditRecord> records) {
+    Table table =
+        transaction
+            .table(TABLE)
+            .orElseGet(
+                () ->
+                    transaction.create(
+                        TABLE, TableColumn.of(COLUMNS), Map.of("partitioning", "day(at)")));
+    List<SqlType> types = Lists.transform(COLUMNS, Column::type);
+    try (PageSink sink = storage.sink(table.writeTarget())) {
+      for (List<AuditRecord> part : Lists.partition(records, ROWS_IN_PAGE)) {
+        sink.append(Values.page(types, part.stream().map(AuditRecord::row).toList()));
+      }
+      transaction.append(TABLE, sink.finish());
+    }
+  }
+
+  private static Duration retention(Draft catalog) {
+    return Quantities.duration(ClusterSetting.AUDIT_RETENTION.get(catalog), ChronoUnit.DAYS);
   }
 }

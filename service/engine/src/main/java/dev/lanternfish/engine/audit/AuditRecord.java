@@ -2,7 +2,10 @@ package dev.lanternfish.engine.audit;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import java.time.Instant;
@@ -12,6 +15,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the store of records. A column that is not set is NULL. */
@@ -67,6 +71,13 @@ public final class AuditRecord {
       this.type = type;
     }
 
+    private Object fromJson(Object value) {
+      if (type.equals(SqlType.DOUBLE)) {
+        return Json.MAPPER.convertValue(value, Double.class);
+      }
+      return value instanceof Number number ? number.longValue() : value;
+    }
+
     public Column column() {
       return new Column(name().toLowerCase(Locale.ROOT), type);
     }
@@ -83,6 +94,11 @@ public final class AuditRecord {
         .with(Field.USER_ID, userId);
   }
 
+  /** From the result of {@link #values} as JSON, which does not keep the types of numbers. */
+  AuditRecord(Map<Field, Object> stored) {
+    stored.forEach((field, value) -> values.put(field, field.fromJson(value)));
+  }
+
   @CanIgnoreReturnValue
   public AuditRecord with(Field field, @Nullable Object value) {
     values.put(
@@ -94,6 +110,10 @@ public final class AuditRecord {
           case null, default -> value;
         });
     return this;
+  }
+
+  Map<Field, Object> values() {
+    return ImmutableMap.copyOf(Maps.filterValues(values, Objects::nonNull));
   }
 
   List<@Nullable Object> row() {

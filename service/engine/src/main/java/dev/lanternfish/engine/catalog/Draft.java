@@ -5,6 +5,7 @@ import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -79,6 +80,18 @@ public final class Draft {
       throw space.missing(name);
     }
     add(Change.NONE.delete(space.key(name)));
+  }
+
+  /** Passes over the names that do not exist. */
+  public void removeAll(Keyspace<?> space, Collection<String> names) {
+    CatalogSnapshot before = current();
+    Change removals = Change.NONE;
+    for (String name : names) {
+      if (before.contains(space.key(name))) {
+        removals = removals.delete(space.key(name));
+      }
+    }
+    add(removals);
   }
 
   /** Adds a change of keys that another module defines. */

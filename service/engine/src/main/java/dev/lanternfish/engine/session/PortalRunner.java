@@ -11,6 +11,7 @@ import dev.lanternfish.engine.activity.Activities;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.audit.AuditRecord;
+import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.query.MeaningLog;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.RowStream;
@@ -325,15 +326,19 @@ final class PortalRunner {
 
   private void follow(Activity activity, Statement statement, boolean listed) {
     if (listing) {
-      activities.begin(
-          activity,
-          new Origin(
-              statement instanceof AccessStatement
-                  ? AuditRecord.Event.GRANT
-                  : AuditRecord.Event.STATEMENT,
-              client.address(),
-              session.settings().get(Setting.QUERY_TAG),
-              listed));
+      PendingRecord record =
+          activities.begin(
+              activity,
+              new Origin(
+                  statement instanceof AccessStatement
+                      ? AuditRecord.Event.GRANT
+                      : AuditRecord.Event.STATEMENT,
+                  client.address(),
+                  session.settings().get(Setting.QUERY_TAG),
+                  listed));
+      if (!(statement instanceof DataStatement.Query)) {
+        transaction.commitWith(record);
+      }
     }
   }
 

@@ -147,6 +147,10 @@ public final class Sessions {
                     .ifPresent(reason -> theirs.forEach(session -> session.terminate(reason))));
   }
 
+  public void terminateAll(SqlException reason) {
+    open.values().forEach(session -> session.terminate(reason));
+  }
+
   /** A load balancer may send the request to any coordinator, so it is passed on. */
   public void cancel(CancelKey key) {
     if (!cancelLocal(key)) {

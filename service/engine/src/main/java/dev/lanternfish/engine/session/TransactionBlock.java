@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Services;
+import dev.lanternfish.engine.audit.PendingRecord;
 import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
 import dev.lanternfish.engine.catalog.Work;
 import dev.lanternfish.engine.settings.Setting;
 import dev.lanternfish.engine.settings.Settings;
@@ -17,7 +19,9 @@ import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -62,6 +66,10 @@ final class TransactionBlock {
   private final Rerun rerun = new Rerun();
   private final Host host;
   private final List<Savepoint> savepoints = new ArrayList<>();
+
+  /** Those of its statements other than queries, which its commit carries unless they are saved. */
+  private final Deque<PendingRecord> records = new ArrayDeque<>();
+
   private Status status = Status.IDLE;
   private volatile SessionSettings settings;
   private SessionSettings settingsAtStart;
@@ -149,6 +157,13 @@ final class TransactionBlock {
     if (work != null) {
       work.startStatement();
     }
+  }
+
+  void commitWith(PendingRecord record) {
+    while (!records.isEmpty() && records.getFirst().isSettled()) {
+      records.removeFirst();
+    }
+    records.add(record);
   }
 
   Instant started() {
@@ -355,11 +370,13 @@ final class TransactionBlock {
 
   private void commitWork() {
     if (work != null) {
+      Edit keepRecords = services.audit().keep(work.hasChanges() ? records : List.of());
       List<Notice> warnings =
           work.commit(
-              _ -> {
+              catalog -> {
                 host.checkNotStopped();
                 host.checkSession(new Draft(services.catalog().cached()));
+                keepRecords.apply(catalog);
               });
       if (work.hasChanges()) {
         host.committed(work.catalog());
@@ -375,6 +392,7 @@ final class TransactionBlock {
     closeWork();
     rerun.clear();
     savepoints.clear();
+    records.clear();
     savepointFailure = null;
     settingsAtStart = settings;
     started = null;

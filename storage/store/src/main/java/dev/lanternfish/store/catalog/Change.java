@@ -11,6 +11,12 @@ import java.util.TreeMap;
 public final class Change {
   public static final Change NONE = new Change(new TreeMap<>());
 
+  /**
+   * The start of keys that a full catalog still takes, since every commit needs them. Their writer
+   * bounds them, and soon deletes them.
+   */
+  public static final String UNCOUNTED = "uncounted-";
+
   private final SortedMap<String, Optional<JsonNode>> writes;
 
   Change(SortedMap<String, Optional<JsonNode>> writes) {

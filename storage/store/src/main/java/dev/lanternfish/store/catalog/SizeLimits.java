@@ -36,7 +36,7 @@ final class SizeLimits {
       if (after > Math.max(before + SMALL_BYTES, MAX_VALUE_BYTES)) {
         throw exceeded("a definition may take at most " + (MAX_VALUE_BYTES >> 20) + " MB");
       }
-      growth += after - before;
+      growth += key.startsWith(Change.UNCOUNTED) ? 0 : after - before;
     }
     long limit = growth > SMALL_BYTES ? NEARLY_FULL_BYTES : FULL_BYTES;
     if (growth > 0 && base.bytes() + growth > limit) {

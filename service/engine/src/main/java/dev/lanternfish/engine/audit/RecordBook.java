@@ -1,0 +1,147 @@
+package dev.lanternfish.engine.audit;
+
+import com.google.common.collect.Sets;
+import dev.lanternfish.engine.audit.AuditRecord.Field;
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.engine.catalog.Edit;
+import dev.lanternfish.engine.catalog.Keyspace;
+import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.tables.ConflictException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * What the catalog knows of each coordinator process's records: copies of those that joined a
+ * commit and are not yet in the table, and how far the table has the process's queue. Each append
+ * to the table updates both in its own commit, so no record is appended twice, whoever appends it.
+ */
+final class RecordBook {
+  private record Copy(long writer, long id, Map<Field, Object> values) {
+    String key() {
+      return RecordBook.key(writer, id);
+    }
+  }
+
+  /**
+   * @param saved the last position of its queue that is in the table
+   * @param adopted the ids of later records that another coordinator has appended
+   */
+  private record Writer(long id, long saved, Set<Long> adopted, Instant changed) {
+    boolean hasSaved(PendingRecord record) {
+      return record.position() <= saved || adopted.contains(record.id());
+    }
+  }
+
+  /** Records to append, and the edit that must commit with them. */
+  record Append(List<AuditRecord> records, Edit edit) {}
+
+  private static final Keyspace<Copy> COPIES = Keyspace.of(Change.UNCOUNTED + "record", Copy.class);
+  private static final Keyspace<Writer> WRITERS =
+      Keyspace.of(Change.UNCOUNTED + "record-writer", Writer.class);
+
+  private final long self;
+
+  RecordBook(long self) {
+    this.self = self;
+  }
+
+  /** Puts copies of the records in a commit, unless the table has them by then. */
+  Edit keep(Map<PendingRecord, AuditRecord> records) {
+    return catalog -> {
+      Writer writer = writer(catalog, self);
+      records.forEach(
+          (pending, record) -> {
+            if (!writer.hasSaved(pending)) {
+              pending.joinCommit();
+              var copy = new Copy(self, pending.id(), record.values());
+              catalog.put(COPIES, copy.key(), copy);
+            }
+          });
+    };
+  }
+
+  /** The start of this process's queue, less what an earlier try or another coordinator saved. */
+  Append ofQueue(Draft seen, List<PendingRecord> batch) {
+    Writer before = writer(seen, self);
+    Set<Long> ids = batch.stream().map(PendingRecord::id).collect(Collectors.toSet());
+    return new Append(
+        batch.stream()
+            .filter(each -> !before.hasSaved(each))
+            .flatMap(each -> each.content().stream())
+            .toList(),
+        catalog -> {
+          requireUnchanged(catalog, before);
+          catalog.removeAll(
+              COPIES,
+              batch.stream()
+                  .filter(PendingRecord::isInCommit)
+                  .map(each -> key(self, each.id()))
+                  .toList());
+          put(catalog, self, batch.getLast().position(), Sets.difference(before.adopted(), ids));
+        });
+  }
+
+  static boolean hasCopies(Draft catalog, LongPredicate writers) {
+    return !copies(catalog, writers).isEmpty();
+  }
+
+  /** The copies of other processes. It does no harm if one of those is still alive. */
+  static Append ofOthers(Draft seen, LongPredicate writers) {
+    List<Copy> copies = copies(seen, writers);
+    Map<Writer, Set<Long>> ids =
+        copies.stream()
+            .collect(
+                Collectors.groupingBy(
+                    copy -> writer(seen, copy.writer()),
+                    Collectors.mapping(Copy::id, Collectors.toSet())));
+    return new Append(
+        copies.stream().map(copy -> new AuditRecord(copy.values())).toList(),
+        catalog -> {
+          ids.keySet().forEach(before -> requireUnchanged(catalog, before));
+          catalog.removeAll(COPIES, copies.stream().map(Copy::key).toList());
+          ids.forEach(
+              (before, more) ->
+                  put(catalog, before.id(), before.saved(), Sets.union(before.adopted(), more)));
+        });
+  }
+
+  /** Forgets some processes, unless they have saved records since a time. */
+  static void forget(Draft catalog, LongPredicate writers, Instant since) {
+    catalog.removeAll(
+        WRITERS,
+        catalog.list(WRITERS).stream()
+            .filter(writer -> writers.test(writer.id()) && writer.changed().isBefore(since))
+            .map(writer -> name(writer.id()))
+            .toList());
+  }
+
+  private static List<Copy> copies(Draft catalog, LongPredicate writers) {
+    return catalog.list(COPIES).stream().filter(copy -> writers.test(copy.writer())).toList();
+  }
+
+  private static void requireUnchanged(Draft catalog, Writer before) {
+    if (!writer(catalog, before.id()).equals(before)) {
+      throw new ConflictException("another coordinator saved some of the same records");
+    }
+  }
+
+  private static Writer writer(Draft catalog, long id) {
+    return catalog.get(WRITERS, name(id)).orElse(new Writer(id, 0, Set.of(), Instant.EPOCH));
+  }
+
+  private static void put(Draft catalog, long writer, long saved, Set<Long> adopted) {
+    catalog.put(WRITERS, name(writer), new Writer(writer, saved, adopted, Instant.now()));
+  }
+
+  private static String key(long writer, long id) {
+    return Keyspace.path(name(writer), Long.toString(id));
+  }
+
+  private static String name(long writer) {
+    return Long.toHexString(writer);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.lanternfish.engine.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lanternfish.engine.catalog.Draft;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.tables.ConflictException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RecordBookTest {
+  private final Catalog catalog = new Catalog(new InMemoryStore());
+  private final RecordBook book = new RecordBook(7);
+  private final AuditRecord first = new AuditRecord(AuditRecord.Event.STATEMENT, "ana", 1);
+  private final AuditRecord second = new AuditRecord(AuditRecord.Event.STATEMENT, "bo", 2);
+
+  @Test
+  void aBatchWhoseCommitLostItsReplyIsNotSavedAgain() {
+    PendingRecord unanswered = queued(first, 1);
+    catalog.commit(book.ofQueue(seen(), List.of(unanswered)).edit()::changeOf);
+    assertThat(book.ofQueue(seen(), List.of(unanswered, queued(second, 2))).records())
+        .containsExactly(second);
+  }
+
+  @Test
+  void onlyOneOfTwoCoordinatorsSavesTheSameRecord() {
+    PendingRecord committed = queued(first, 1);
+    catalog.commit(book.keep(Map.of(committed, first))::changeOf);
+    RecordBook.Append own = book.ofQueue(seen(), List.of(committed));
+    RecordBook.Append adopted = RecordBook.ofOthers(seen(), _ -> true);
+    assertThat(adopted.records())
+        .singleElement()
+        .extracting(AuditRecord::row)
+        .isEqualTo(first.row());
+
+    catalog.commit(adopted.edit()::changeOf);
+    assertThatThrownBy(() -> catalog.commit(own.edit()::changeOf))
+        .isInstanceOf(ConflictException.class);
+    assertThat(book.ofQueue(seen(), List.of(committed)).records()).isEmpty();
+  }
+
+  private Draft seen() {
+    return new Draft(catalog.snapshot());
+  }
+
+  private static PendingRecord queued(AuditRecord record, long position) {
+    var pending = new PendingRecord(position, () -> record);
+    pending.queue(record, position);
+    return pending;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lanternfish.acceptance.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cluster.Member;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the audit has of a coordinator that was killed or stopped. */
+@Timeout(120)
+class AuditRecoveryTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 2).withModels(100);
+
+  @AutoClose private final Sql survivor = cluster.connect();
+  @AutoClose private final Sql doomed = new Sql(cluster.nodes().connect(1));
+  private final LocalNode node = cluster.nodes().nodes(Member.Role.COORDINATOR).get(1);
+
+  AuditRecoveryTest() throws Exception {}
+
+  @AfterEach
+  void restart() throws Exception {
+    cluster.nodes().up();
+  }
+
+  @Test
+  void eachAcknowledgedChangeHasOneRecordAfterAKill() throws Exception {
+    doomed.run("CREATE TABLE t (n int); CREATE USER ana");
+    // Reading saves the records so far.
+    survivor.run("SELECT count(*) FROM system.audit");
+    doomed.run("GRANT SELECT ON t TO ana");
+    doomed.run("BEGIN");
+    doomed.run("INSERT INTO t VALUES (1), (2)");
+    doomed.run("DELETE FROM t WHERE n = 1");
+    doomed.run("COMMIT");
+    doomed.run("SUBMIT JOB fill AS INSERT INTO t SELECT 3");
+    doomed.run("WAIT FOR JOB fill");
+    node.kill();
+
+    for (int read = 0; read < 2; read++) {
+      assertThat(
+              survivor.rows(
+                  """
+                  SELECT split_part(sql, ' ', 1), event, state, coalesce(job, '') FROM system.audit
+                  WHERE sql ~ '^(GRANT|INSERT|DELETE|SUBMIT)' ORDER BY 1, 4"""))
+          .containsExactly(
+              List.of("DELETE", "statement", "finished", ""),
+              List.of("GRANT", "grant", "finished", ""),
+              List.of("INSERT", "statement", "finished", ""),
+              List.of("INSERT", "statement", "finished", "fill"),
+              List.of("SUBMIT", "statement", "finished", ""));
+    }
+  }
+
+  @Test
+  void aStopRecordsTheStatementsThatItEnds() throws Exception {
+    doomed.run("BEGIN; DECLARE c CURSOR FOR SELECT 'open cursor' FROM generate_series(1, 99999)");
+    doomed.run("FETCH 1 FROM c");
+    try (Sql busy = new Sql(cluster.nodes().connect(1))) {
+      Thread.startVirtualThread(
+          () ->
+              assertThatThrownBy(
+                  () ->
+                      busy.run(
+                          "SELECT ai_complete('slow ' || i) FROM generate_series(1, 99999) i")));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> survivor.number("SELECT count(*) FROM system.queries WHERE calls > 0") > 0);
+      ProcessHandle process = node.process().orElseThrow();
+      process.destroy();
+      process.onExit().join();
+    }
+    assertThat(
+            survivor.number(
+                "SELECT count(*) FROM system.audit WHERE sql LIKE 'SELECT ''open cursor%'"))
+        .isEqualTo(1);
+    assertThat(survivor.number("SELECT count(*) FROM system.query_history WHERE calls > 0"))
+        .isEqualTo(1);
+  }
+}
