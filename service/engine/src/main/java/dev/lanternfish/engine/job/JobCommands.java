@@ -21,6 +21,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.JobStatement;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -275,11 +276,13 @@ public final class JobCommands {
   }
 
   private void commit(Edit edit) {
+    Edit keepRecord = scope.services().activities().recording(scope.activity());
     store.commit(
         latest -> {
           scope.activity().checkNotCancelled();
           scope.caller().checkSession(new Draft(latest));
-          return edit.changeOf(latest);
+          Change change = edit.changeOf(latest);
+          return change.isEmpty() ? change : change.and(keepRecord.changeOf(latest));
         });
   }
 

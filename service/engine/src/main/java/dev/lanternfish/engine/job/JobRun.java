@@ -175,7 +175,12 @@ final class JobRun {
           .run(current.statement());
       // This also lets a job that wrote no row commit its receipt.
       work.changeTables().actFor(job.name());
-      work.commit(this::markCommitted);
+      Edit keepRecord = services.activities().recording(activity);
+      work.commit(
+          catalog -> {
+            markCommitted(catalog);
+            keepRecord.apply(catalog);
+          });
     }
   }
 
