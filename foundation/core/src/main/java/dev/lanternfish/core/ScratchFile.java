@@ -43,6 +43,11 @@ public final class ScratchFile implements AutoCloseable {
     }
   }
 
+  /** For code that is not given a node's directory. */
+  public static ScratchFile temporary() {
+    return new ScratchFile(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
   /**
    * The file grows by all of the values at once, or not at all.
    *

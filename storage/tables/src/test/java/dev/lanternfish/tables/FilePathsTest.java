@@ -1,5 +1,15 @@
 package dev.lanternfish.tables;
 
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
+import dev.lanternfish.core.type.Interval;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import java.io.ByteArrayOutputStream;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -214,5 +224,27 @@ class FilePathsTest extends FileReading {
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
 
     assertFails(() -> export(pipe), SqlState.WRONG_OBJECT_TYPE, "not a regular file");
+  }
+
+  @Test
+  void aMapWithoutValuesLeavesTheFileReadable() throws IOException {
+    List<SchemaElement> schema =
+        List.of(
+            new SchemaElement("table").setNum_children(1),
+            new SchemaElement("tags").setRepetition_type(FieldRepetitionType.OPTIONAL).setConverted_type(ConvertedType.MAP).setNum_children(1),
+            new SchemaElement("key_value").setRepetition_type(FieldRepetitionType.REPEATED).setNum_children(1),
+            new SchemaElement("key").setRepetition_type(FieldRepetitionType.REQUIRED).setType(Type.INT32));
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+    byte[] magic = "PAR1".getBytes(UTF_8);
+    byte[] length = Ints.toByteArray(Integer.reverseBytes(footer.size()));
+    Path file = Files.write(directory.resolve("keys"), Bytes.concat(magic, footer.toByteArray(), length, magic));
+
+    assertThat(read("parquet", file)).containsExactly("tags");
+  }
+
+  @Test
+  void anExportedIntervalIsReadAsOne() throws IOException {
+    assertThat(read("parquet", parquet("x", SqlType.INTERVAL, new Interval(1, -2, 3_000_001)))).endsWith("1 mon -2 days +00:00:03.000001");
   }
 }

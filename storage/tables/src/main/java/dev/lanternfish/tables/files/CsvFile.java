@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** A CSV file of which nothing is known beforehand. */
 final class CsvFile implements TextFile {
   private static final int ROWS_TO_JUDGE_HEADER = 100;
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern WITH_COMMA = Pattern.compile("-?\\d+,\\d+");
+private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private final CsvLines records;
   private final Lines lines;
@@ -193,13 +194,16 @@ final class CsvFile implements TextFile {
   public long sample(Map<String, TypeGuess> guesses, long rows) {
     List<TypeGuess> columns =
         names.stream().map(name -> guesses.computeIfAbsent(name, _ -> new TypeGuess())).toList();
-    for (long row = 0; row < rows; row++) {
+    boolean decimalComma = settled.text("decimal", "").equals(",");
+for (long row = 0; row < rows; row++) {
       Line line = next();
       if (line == null) {
         return row;
       }
       for (int i = 0; i < columns.size(); i++) {
-        columns.get(i).addField(line.fields().get(i));
+        String field = line.fields().get(i);
+        
+        columns.get(i).addField(field != null && decimalComma && WITH_COMMA.matcher(field).matches() ? field.replace(',', '.') : field);
       }
     }
     return rows;

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.files;
 
+import dev.lanternfish.tables.text.CsvLines;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.StringWriter;
+import java.io.FilterInputStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -59,9 +63,10 @@ final class JsonFile implements TextFile {
 
   private final TextOptions options;
   private long line;
+ private long rowCharacters;
 
-  JsonFile(InputStream input, TextOptions options) {
-    this.options = options;
+  JsonFile(InputStream rows, TextOptions options) { this.options = options;
+ InputStream input = limited(rows);
     try {
       // Jackson reads bytes faster than characters, and knows the byte-order marks.
       parser =
@@ -71,6 +76,23 @@ final class JsonFile implements TextFile {
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
+  }
+
+  /** Fails a row that is too long while it is still being read, give or take the parser's buffer. */
+  private InputStream limited(InputStream rows) {
+    return new FilterInputStream(rows) {
+      @Override
+      public int read(byte[] buffer, int offset, int length) throws IOException {
+        int count = in.read(buffer, offset, length);
+        for (int i = offset; i < offset + count; i++) {
+          rowCharacters += (buffer[i] & 0xC0) == 0x80 ? 0 : 1;
+        }
+        if (rowCharacters > CsvLines.MAX_LINE_CHARACTERS) {
+          throw CsvLines.tooLong(line);
+        }
+        return count;
+      }
+    };
   }
 
   @Override
@@ -169,7 +191,19 @@ final class JsonFile implements TextFile {
     return storable(
         parser.currentToken().isScalarValue()
             ? parser.getText()
-            : MAPPER.readTree(parser).toString());
+            : nestedAsText());
+  }
+
+  private String nestedAsText() throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator copy = MAPPER.createGenerator(text)) {
+      int depth = 0;
+      do {
+        copy.copyCurrentEventExact(parser);
+        depth += parser.currentToken().isStructStart() ? 1 : parser.currentToken().isStructEnd() ? -1 : 0;
+      } while (depth > 0 && parser.nextToken() != null);
+    }
+    return text.toString();
   }
 
   /** JSON can escape a zero or half of a character, which text cannot hold. */
@@ -186,20 +220,24 @@ final class JsonFile implements TextFile {
     return nextRow(
         () -> {
           Map<String, JsonNode> object = new LinkedHashMap<>();
-          for (Map.Entry<String, JsonNode> member :
-              MAPPER.<JsonNode>readTree(parser).properties()) {
-            if (object.put(Line.name(storable(member.getKey())), member.getValue()) != null) {
+          for (String key; object.size() <= MAX_COLUMNS && (key = parser.nextFieldName()) != null; ) {
+            // The guess needs only to know that a value is nested, and its tree may be huge.
+            JsonNode value = parser.nextToken().isStructStart() ? MAPPER.createArrayNode() : MAPPER.readTree(parser);
+            parser.skipChildren();
+            if (object.put(Line.name(storable(key)), value) != null) {
               throw sameKeys();
             }
           }
-          return object;
+
+return object;
         });
   }
 
   /** Moves to the next row's opening brace, and has the reader read the row. */
   private <T> @Nullable T nextRow(IOSupplier<T> reader) {
     try {
-      JsonToken token = parser.nextToken();
+      rowCharacters = 0;
+JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY
           || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot())) {
         token = parser.nextToken();

@@ -75,16 +75,9 @@ public final class ParquetScanner implements Scanner {
   private List<Seen> columns(ScanSource.File file) {
     Footer footer = parquet.footer(file);
     List<Column> columns = footer.sqlColumns();
-    Set<String> names = new HashSet<>();
-    for (Column column : columns) {
-      if (!names.add(column.name())) {
-        throw new SqlException(
-            SqlState.DUPLICATE_COLUMN,
-            "\"%s\" has two columns named \"%s\", in some case"
-                .formatted(file.uri(), column.name()));
-      }
-    }
-    return columns.stream()
+    columns.forEach(column -> footer.requireUnique(column.name(), file.uri()));
+
+return columns.stream()
         .map(
             column ->
                 new Seen(column, footer.isAllNull(requireNonNull(footer.byName(column.name())))))
@@ -186,7 +179,7 @@ public final class ParquetScanner implements Scanner {
   private List<BlockMetadata> matching(Scan scan, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
     List<FileColumn> columns = locate(schema, file);
-    Expression filter = Pruning.of(scan, schema);
+    Expression filter = Pruning.of(scan, schema, List.of(), true);
     Map<Integer, Channel.Constant> constants = FolderColumns.constants(file, columns);
     if (!constants.isEmpty() && !RowGroupMetrics.mayMatch(schema, constants, filter)) {
       return List.of();

@@ -34,6 +34,7 @@ record TextReading(Scan scan, TextOptions options) {
       private @Nullable Iterator<Unpacking.Part> parts;
       private @Nullable LinePages pages;
       private String partName = "";
+ private @Nullable InputStream partText;
 
       @Override
       public @Nullable SourcePage next() {
@@ -42,7 +43,11 @@ record TextReading(Scan scan, TextOptions options) {
             return null;
           }
           Unpacking.Part part = pages == null ? parts().next() : null;
-          partName = part == null ? partName : part.name();
+          if (part != null) {
+            IOUtils.closeQuietly(partText);
+            partText = part.text();
+            partName = part.name();
+          }
           Optional<SourcePage> page =
               naming(
                   file,
@@ -66,7 +71,7 @@ record TextReading(Scan scan, TextOptions options) {
 
       @Override
       public void close() {
-        IOUtils.closeQuietly(input);
+        IOUtils.closeQuietly(partText, input);
       }
     };
   }

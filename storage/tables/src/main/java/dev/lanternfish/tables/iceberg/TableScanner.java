@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.iceberg;
 
+import dev.lanternfish.core.type.SqlType;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.PartitionField;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -90,7 +94,7 @@ public final class TableScanner implements Scanner {
     TableMetadata table = table(scan);
     Predicate<String> named = Pruning.files(scan);
     return snapshots
-        .matching(table, Pruning.of(scan, TableSchema.of(table), table.specs()))
+        .matching(table, Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table)))
         .stream()
         .filter(task -> named.test(task.file().location()))
         .toList();
@@ -118,7 +122,8 @@ public final class TableScanner implements Scanner {
       tasks = requireNonNull(chained.get(false));
     }
     TableSchema schema = TableSchema.of(table(scan));
-    SplitRanges ranges =
+    boolean ours = TableSchema.isOurs(table(scan));
+SplitRanges ranges =
         new SplitRanges(
             tasks.stream().map(FileScanTask::file).toList(),
             scan.columns().stream()
@@ -129,17 +134,26 @@ public final class TableScanner implements Scanner {
       ScanSource.File file = file(task.file());
       List<Split.DeleteFile> deletes =
           task.deletes().stream().map(TableScanner::deleteFile).toList();
-      // The ranges cover the whole file, so each row group is read once whatever the offsets say.
+      List<Integer> partitionFields = ours ? List.of() : partitionFields(task);
+// The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
       for (long end : ranges.ends(task.file())) {
         long rows =
             Math.max(
                 1, Math.round((double) task.file().recordCount() * (end - start) / file.bytes()));
-        splits.add(new Split(file, start, end - start, rows, deletes));
+        splits.add(new Split(file, start, end - start, rows, deletes, List.of(), partitionFields));
         start = end;
       }
     }
     return splits;
+  }
+
+  private static List<Integer> partitionFields(FileScanTask task) {
+    List<PartitionField> fields = task.spec().fields();
+    return IntStream.range(0, fields.size())
+        .filter(i -> fields.get(i).transform().isIdentity() && task.file().partition().get(i, Object.class) != null)
+        .mapToObj(i -> fields.get(i).sourceId())
+        .toList();
   }
 
   @Override
@@ -158,8 +172,16 @@ public final class TableScanner implements Scanner {
     List<FileColumn> columns = locate(table, schema, split.file());
     List<BlockMetadata> rowGroups =
         RowGroupMetrics.matching(
-            parquet.rowGroups(split), schema.iceberg(), columns, Pruning.of(scan, schema));
+            parquet.rowGroups(split), schema.iceberg(), columns, Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
     List<Channel> channels = Channel.of(scan, columns);
+    for (FileColumn column : columns) {
+      int id = column.field().fieldId();
+      if (column.stored() == null
+          && split.partitionFields().contains(id)
+          && (channels.contains(column) || split.deletes().stream().anyMatch(delete -> delete.equalityFields().contains(id)))) {
+        throw notInFile(column.field());
+      }
+    }
     return split.deletes().isEmpty()
         ? parquet.read(split.file(), rowGroups, channels)
         : new DeletingPageSource(
@@ -193,7 +215,7 @@ public final class TableScanner implements Scanner {
 
   private List<FileColumn> locate(TableMetadata table, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
-    return FileColumn.locate(schema, field -> find(table, footer, field));
+    return IntStream.range(0, schema.columns().size()).mapToObj(i -> find(table, footer, schema.field(i), schema.type(i))).toList();
   }
 
   /** A column that equality deletes name, which may have been dropped since. */
@@ -204,45 +226,42 @@ public final class TableScanner implements Scanner {
             .filter(Objects::nonNull)
             .findFirst()
             .orElseThrow(() -> SqlException.unsupported("an equality delete on a nested field"));
-    return new FileColumn(
-        field, TableSchema.column(table, field).type(), find(table, parquet.footer(file), field));
+    return find(table, parquet.footer(file), field, TableSchema.column(table, field).type());
   }
 
-  private static @Nullable ColumnIO find(TableMetadata table, Footer footer, NestedField field) {
-    ColumnIO column =
-        footer.hasFieldIds() ? footer.byId(field.fieldId()) : findByMapping(table, footer, field);
-    // A file with ids that lacks a column is older than it. An imported one may leave it to its
+  private static FileColumn find(TableMetadata table, Footer footer, NestedField field, SqlType type) {
+    FileColumn column =
+        footer.hasFieldIds()
+            ? new FileColumn(field, type, footer.byId(field.fieldId()), null)
+            : FileColumn.mapped(field, type, footer, mapping(table));
+
+// A file with ids that lacks a column is older than it. An imported one may leave it to its
     // folder.
-    if (column == null
-        && (field.initialDefault() != null
+    if (column.stored() == null && (field.initialDefault() != null
             || (!footer.hasFieldIds() && isIdentityPartition(table, field)))) {
-      throw SqlException.unsupported(
-          "reading column \""
-              + field.name()
-              + "\" from an Iceberg default or partition value rather than from the data file");
+      throw notInFile(field);
     }
     return column;
   }
 
-  /** Files that were imported into a table have names only. */
-  private static @Nullable ColumnIO findByMapping(
-      TableMetadata table, Footer footer, NestedField field) {
+  private static SqlException notInFile(NestedField field) {
+    return SqlException.unsupported(
+        "reading column \""
+            + field.name()
+            + "\" from an Iceberg default or partition value rather than from the data file");
+  }
+
+/** Files that were imported into a table have names only. */
+  private static MappedFields mapping(TableMetadata table) {
     String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping == null) {
       throw SqlException.unsupported(
           "an Iceberg data file with neither field ids nor a name mapping");
     }
-    MappedField mapped = NameMappingParser.fromJson(mapping).find(field.fieldId());
-    return mapped == null
-        ? null
-        : mapped.names().stream()
-            .map(footer::byName)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    return NameMappingParser.fromJson(mapping).asMappedFields();
   }
 
-  private static boolean isIdentityPartition(TableMetadata table, NestedField field) {
+private static boolean isIdentityPartition(TableMetadata table, NestedField field) {
     return table.specs().stream()
         .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId()));
   }

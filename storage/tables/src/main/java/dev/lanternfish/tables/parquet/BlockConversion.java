@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import com.google.common.base.Utf8;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
 import dev.lanternfish.core.type.SqlType;
@@ -79,27 +82,39 @@ interface BlockConversion {
     };
   }
 
-  /** Text cannot hold a zero, so each becomes U+FFFD. */
-  static BlockConversion withoutZeros() {
+  /** Refuses what is not UTF-8. Text cannot hold a zero, so each becomes U+FFFD. */
+ static BlockConversion foreignText() {
     BlockConversion replacing =
         eachSlice(text -> Slices.utf8Slice(text.toStringUtf8().replace('\0', '\uFFFD')));
     return new BlockConversion() {
       /** Pages share a dictionary, which is searched once. */
-      private @Nullable Slice clean;
+      private @Nullable Block clean;
 
       @Override
       public Block apply(Block block) {
-        Slice all = ((VariableWidthBlock) block.getUnderlyingValueBlock()).getRawSlice();
-        if (all != clean && all.indexOfByte(0) >= 0) {
-          return replacing.apply(block);
+        var values = (VariableWidthBlock) block.getUnderlyingValueBlock();
+        if (values != clean) {
+          requireUtf8(values);
+          if (values.getRawSlice().indexOfByte(0) >= 0) {
+            return replacing.apply(block);
+          }
         }
-        clean = all;
+        clean = values;
         return block;
       }
     };
   }
 
-  /** Doubles to floats in one loop, since an embedding has thousands. */
+  private static void requireUtf8(VariableWidthBlock values) {
+    for (int position = 0; position < values.getPositionCount(); position++) {
+      Slice text = values.getSlice(position);
+      if (!Utf8.isWellFormed(text.byteArray(), text.byteArrayOffset(), text.length())) {
+        throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "text that is not UTF-8");
+      }
+    }
+  }
+
+/** Doubles to floats in one loop, since an embedding has thousands. */
   static Block narrowReals(Block block) {
     long[] doubles = Vector.of(SqlType.REAL, block).longs();
     int[] floats = new int[block.getPositionCount()];

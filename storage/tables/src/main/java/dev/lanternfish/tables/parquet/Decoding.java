@@ -67,7 +67,7 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
         ? of(column.getType().asPrimitiveType(), origin)
         : element(column, origin)
             .map(Decoding::array)
-            .or(() -> NestedJson.decoding(column, origin, Map.of()));
+            .or(() -> NestedJson.decoding(column, origin, null, null));
   }
 
   /** In the type that a table, or the other files of a scan, give the column. */
@@ -77,9 +77,9 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
       return NestedJson.decoding(
           stored,
           origin,
-          column.field().type().isNestedType()
-              ? TypeUtil.indexById(Types.StructType.of(column.field()))
-              : Map.of());
+          column.field(),
+
+column.mapping());
     }
     return wanted.kind() == Kind.ARRAY
         ? element(stored, origin)
@@ -97,8 +97,7 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
 
   private Decoding writtenBy(Origin origin, boolean int96) {
     return switch (type.kind()) {
-      case TEXT ->
-          origin.foreign() ? then(type, BlockConversion.withoutZeros(), comparableBounds) : this;
+      case TEXT, JSON -> origin.foreign() ? then(type, BlockConversion.foreignText(), comparableBounds) : this;
       case DATE -> origin.julian() ? eachLong(type, Origin::gregorianDay) : this;
       case TIMESTAMP, TIMESTAMPTZ -> {
         SqlType meant = int96 && origin.spark() ? SqlType.TIMESTAMPTZ : type;

@@ -1,5 +1,11 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.core.type.Kind;
+import com.google.common.base.Splitter;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import io.trino.parquet.ParquetTypeUtils;
@@ -21,7 +27,9 @@ public record Footer(
     List<BlockMetadata> rowGroups,
     Optional<String> createdBy,
     Optional<Checksums> checksums,
-    Origin origin) {
+    Origin origin, Set<Integer> intervals) {
+/** A note in our footers: the positions of the columns whose bytes are intervals. */
+static final String INTERVALS = "lanternfish.intervals";
   static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
     MessageType schema = metadata.getFileMetaData().getSchema();
     return new Footer(
@@ -30,22 +38,26 @@ public record Footer(
         metadata.getBlocks().stream().filter(group -> group.rowCount() > 0).toList(),
         Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()),
         checksums,
-        checksums.isPresent() ? Origin.OURS : Origin.of(metadata));
+        checksums.isPresent() ? Origin.OURS : Origin.of(metadata),
+        Splitter.on(',').omitEmptyStrings().splitToStream(checksums.isPresent() ? metadata.getFileMetaData().getKeyValueMetaData().getOrDefault(INTERVALS, "") : "").map(Integer::valueOf).collect(Collectors.toSet()));
   }
 
   /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */
   public List<Column> sqlColumns() {
     return IntStream.range(0, columns.getChildrenCount())
-        .mapToObj(columns::getChild)
-        .map(
-            column ->
-                new Column(
-                    column.getName(),
-                    Decoding.of(column, origin).map(Decoding::type).orElse(SqlType.JSONB)))
+        .mapToObj(i -> new Column(columns.getChild(i).getName(), type(i)))
         .toList();
   }
 
-  /** Whether a column is known to hold nothing but NULLs, so that its type says nothing. */
+  private SqlType type(int position) {
+    SqlType type = Decoding.of(columns.getChild(position), origin).map(Decoding::type).orElse(SqlType.JSONB);
+    if (!intervals.contains(position)) {
+      return type;
+    }
+    return type.kind() == Kind.ARRAY ? SqlType.arrayOf(SqlType.INTERVAL) : SqlType.INTERVAL;
+  }
+
+/** Whether a column is known to hold nothing but NULLs, so that its type says nothing. */
   public boolean isAllNull(ColumnIO column) {
     return origin.untyped().contains(column.getName())
         || (column.getType().isPrimitive()
@@ -56,6 +68,15 @@ public record Footer(
                     chunk ->
                         chunk.getStatistics() != null
                             && chunk.getStatistics().getNumNulls() == chunk.getValueCount()));
+  }
+
+  /** Trino's reader folds names to lower case, and would give two such columns the same values. */
+  public void requireUnique(String name, String uri) {
+    if (schema.getFields().stream().filter(field -> field.getName().equals(name)).count() > 1) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "\"%s\" has two columns named \"%s\", in some case".formatted(uri, name));
+    }
   }
 
   public boolean hasFieldIds() {

@@ -1,5 +1,11 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.core.SqlException;
+import java.util.stream.Stream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.JsonText;
@@ -44,20 +50,22 @@ final class NestedJson {
   }
 
   private final Origin origin;
-  private final Map<Integer, NestedField> tableFields;
+  private final @Nullable NestedField expected;
+  private final @Nullable MappedFields names;
 
-  private NestedJson(Origin origin, Map<Integer, NestedField> tableFields) {
+  private NestedJson(Origin origin, @Nullable NestedField expected, @Nullable MappedFields names) {
     this.origin = origin;
-    this.tableFields = tableFields;
+    this.expected = expected;
+    this.names = names;
   }
 
   /**
-   * @param tableFields by id; if there are any, they name the keys, and other fields were dropped
+   * @param field the column in its table, whose nested fields are then the keys
+   * @param names the ids of the fields below the column, if the file has none
    */
   static Optional<Decoding> decoding(
-      ColumnIO column, Origin origin, Map<Integer, NestedField> tableFields) {
-    return new NestedJson(origin, tableFields)
-        .part(column)
+      ColumnIO column, Origin origin, @Nullable NestedField field, @Nullable MappedFields names) {
+    return new NestedJson(origin, field, names).part(column)
         .map(
             part ->
                 new Decoding(
@@ -86,19 +94,36 @@ final class NestedJson {
     return switch (group.getType().getLogicalTypeAnnotation()) {
       case null -> struct(group);
       case ListLogicalTypeAnnotation _ ->
-          single(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))).map(NestedJson::list);
+          below("element").single(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))).map(NestedJson::list);
       case MapLogicalTypeAnnotation _, MapKeyValueTypeAnnotation _ -> {
-        GroupColumnIO entry = ParquetTypeUtils.getMapKeyValueColumn(group);
+        GroupColumnIO entry =
+            group.getChildrenCount() == 1 && group.getChild(0) instanceof GroupColumnIO pair ? pair : group;
         yield entry.getChildrenCount() != 2
             ? Optional.empty()
-            : part(entry.getChild(0))
-                .flatMap(key -> part(entry.getChild(1)).map(value -> map(key, value)));
+            : below("key").part(entry.getChild(0))
+                .flatMap(key -> below("value").part(entry.getChild(1)).map(value -> map(key, value)));
       }
-      default -> Optional.empty();
+
+default -> Optional.empty();
     };
   }
 
-  private static Part scalar(Decoding decoding) {
+  /** The table's fields at this level, or none for a file that is read by itself. */
+  private List<NestedField> tableFields() {
+    return expected != null && expected.type().isNestedType() ? expected.type().asNestedType().fields() : List.of();
+  }
+
+  /** A list's element, or a map's key or value. */
+  private NestedJson below(String name) {
+    return below(tableFields().stream().filter(field -> field.name().equals(name)).findFirst().orElse(null));
+  }
+
+  private NestedJson below(@Nullable NestedField field) {
+    MappedField mapped = names == null || field == null ? null : names.field(field.fieldId());
+    return new NestedJson(origin, field, mapped == null ? null : mapped.nestedMapping());
+  }
+
+private static Part scalar(Decoding decoding) {
     return new Part(
         decoding.read(),
         block -> {
@@ -152,17 +177,22 @@ final class NestedJson {
     List<RowType.Field> fields = new ArrayList<>();
     List<Part> parts = new ArrayList<>();
     List<Optional<String>> keys = new ArrayList<>();
+List<NestedField> added = new ArrayList<>(tableFields());
     for (int i = 0; i < group.getChildrenCount(); i++) {
       ColumnIO child = group.getChild(i);
-      Optional<Part> part = part(child);
+      Optional<NestedField> field = inTable(child);
+field.ifPresent(added::remove);
+Optional<Part> part = below(field.orElse(null)).part(child);
       // Trino finds a field by its name in lower case.
       if (part.isEmpty() || group.getChild(child.getName()) != child) {
         return Optional.empty();
       }
       fields.add(RowType.field(child.getName(), part.get().read));
       parts.add(part.get());
-      keys.add(key(child).map(JsonText::quote));
+      Optional<String> key = tableFields().isEmpty() ? Optional.of(origin.writtenName(child)) : field.map(NestedField::name);
+      keys.add(key.map(JsonText::quote));
     }
+    List<String> nulls = added.stream().map(NestedJson::asNull).toList();
     return Optional.of(
         new Part(
             RowType.from(fields),
@@ -174,21 +204,35 @@ final class NestedJson {
                       .toList();
               return position ->
                   Texts.join(
-                      IntStream.range(0, parts.size())
-                          .filter(i -> keys.get(i).isPresent())
+                      Stream.concat(IntStream.range(0, parts.size()) .filter(i -> keys.get(i).isPresent())
                           .mapToObj(
-                              i -> keys.get(i).orElseThrow() + ":" + values.get(i).apply(position)),
+                              i -> keys.get(i).orElseThrow() + ":" + values.get(i).apply(position)), nulls.stream()),
                       ",",
                       "{",
                       "}");
             }));
   }
 
-  private Optional<String> key(ColumnIO field) {
-    return tableFields.isEmpty() || field.getType().getId() == null
-        ? Optional.of(
-            origin.writtenNames().getOrDefault(List.of(field.getFieldPath()), field.getName()))
-        : Optional.ofNullable(tableFields.get(field.getType().getId().intValue()))
-            .map(NestedField::name);
+  /** Empty if the table has dropped it. */
+  private Optional<NestedField> inTable(ColumnIO child) {
+    MappedField mapped = names == null ? null : origin.mapped(child, names);
+    var stored = child.getType().getId();
+    return tableFields().stream()
+        .filter(
+            field ->
+                stored != null
+                    ? stored.intValue() == field.fieldId()
+                    : mapped != null
+                        ? Objects.equals(mapped.id(), field.fieldId())
+                        : names == null && field.name().equals(origin.writtenName(child)))
+        .findFirst();
+  }
+
+  /** A field that the table has gained since the file was written. */
+  private static String asNull(NestedField added) {
+    if (added.initialDefault() != null) {
+      throw SqlException.unsupported("reading field \"" + added.name() + "\" from an Iceberg default rather than from the data file");
+    }
+    return JsonText.quote(added.name()) + ":null";
   }
 }

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.parquet;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.parquet.io.ColumnIO;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.expr.value.Times;
@@ -82,6 +86,20 @@ public record Origin(
       }
       noteChildren(field, own, rest);
     }
+  }
+
+  String writtenName(ColumnIO field) {
+    return writtenNames.getOrDefault(List.of(field.getFieldPath()), field.getName());
+  }
+
+  /** The one of a mapping's fields that has a field's name, if need be in another case. */
+  @Nullable MappedField mapped(ColumnIO field, MappedFields names) {
+    String name = writtenName(field);
+    return Stream.concat(
+            names.fields().stream().filter(mapped -> mapped.names().contains(name)),
+            names.fields().stream().filter(mapped -> mapped.names().stream().anyMatch(name::equalsIgnoreCase)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The day that has the same year, month and day in our calendar. */

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Kind;
+import com.google.common.base.Joiner;
+import org.apache.parquet.format.KeyValue;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.Column;
@@ -38,7 +42,8 @@ public final class ParquetFileWriter implements AutoCloseable {
   private final ChecksummingStream out;
   private final FileLayout layout;
   private final List<RowGroupEncoder.Column> columns = new ArrayList<>();
-  private @Nullable RowGroupEncoder rowGroup;
+  private final List<Integer> intervals = new ArrayList<>();
+private @Nullable RowGroupEncoder rowGroup;
 
   /** Writes a file on a local disk, making its directory if need be. */
   public static ParquetFileWriter create(Path file, List<Column> columns) {
@@ -58,7 +63,11 @@ public final class ParquetFileWriter implements AutoCloseable {
       while (!names.add(name.toLowerCase(Locale.ROOT))) {
         name += "_";
       }
-      Encoding encoding = Encoding.of(schema.type(i));
+      SqlType type = schema.type(i);
+      if ((type.kind() == Kind.ARRAY ? type.elementType() : type).kind() == Kind.INTERVAL) {
+        intervals.add(i);
+      }
+      Encoding encoding = Encoding.of(type);
       if (field.type().isListType()) {
         PrimitiveType element =
             encoding.stored().id(field.type().asListType().elementId()).named("element");
@@ -121,6 +130,9 @@ public final class ParquetFileWriter implements AutoCloseable {
     try {
       endRowGroup();
       FileMetaData footer = RowGroupEncoder.emptyFooter(columns);
+      if (!intervals.isEmpty()) {
+        footer.addToKey_value_metadata(new KeyValue(Footer.INTERVALS).setValue(Joiner.on(',').join(intervals)));
+      }
       layout.finish(footer);
       return Footer.of(
           new ParquetMetadata(footer, new ParquetDataSourceId("new file"), Optional.empty()),

@@ -121,7 +121,8 @@ final class ParquetPageSource implements PageSource {
     if (stored == null) {
       return constant(column.type(), null);
     }
-    Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
+    footer.requireUnique(stored.getName(), file.uri());
+Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
     if (decoding == null) {
       if (footer.isAllNull(stored)) {
         return constant(column.type(), null);
@@ -137,7 +138,14 @@ final class ParquetPageSource implements PageSource {
               ParquetTypeUtils.constructField(decoding.read(), stored).orElseThrow()));
     }
     int index = read.indexOf(stored);
-    return page -> decoding.conversion().apply(page.getBlock(index));
+    return page -> {
+      Block block = page.getBlock(index);
+      try {
+        return decoding.conversion().apply(block);
+      } catch (SqlException e) {
+        throw new SqlException(e.state(), name(column) + ": " + e.getMessage(), e);
+      }
+    };
   }
 
   private static Function<SourcePage, Block> constant(SqlType type, @Nullable Object value) {
@@ -145,8 +153,11 @@ final class ParquetPageSource implements PageSource {
     return page -> RunLengthEncodedBlock.create(one, page.getPositionCount());
   }
 
-  private SqlException unreadable(FileColumn column, ColumnIO stored) {
-    String name = "column \"" + column.field().name() + "\" of \"" + file.uri() + "\"";
+  private String name(FileColumn column) {
+    return "column \"" + column.field().name() + "\" of \"" + file.uri() + "\"";
+  }
+
+  private SqlException unreadable(FileColumn column, ColumnIO stored) { String name = name(column);
     return Decoding.of(stored, footer.origin())
         .map(
             own ->

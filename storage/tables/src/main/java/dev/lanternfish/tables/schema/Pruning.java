@@ -30,7 +30,8 @@ import org.apache.iceberg.types.Types;
  */
 public final class Pruning {
   private static final Expression ANY = Expressions.alwaysTrue();
-  private static final long DAY = TimeUnit.DAYS.toMicros(1);
+  private static final int LONGEST_FOREIGN_BOUND = 64;
+private static final long DAY = TimeUnit.DAYS.toMicros(1);
   private static final long WIDEST_ZONE_OFFSET = TimeUnit.HOURS.toMicros(18);
   private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
   private static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME);
@@ -47,23 +48,25 @@ public final class Pruning {
   private final TableSchema schema;
   private final Comparisons comparisons;
 
-  private Pruning(Scan scan, TableSchema schema, List<PartitionSpec> specs) {
+  private final boolean foreign;
+
+  private Pruning(Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
     this.scan = scan;
     this.schema = schema;
     this.comparisons = new Comparisons(schema.iceberg(), specs);
+    this.foreign = foreign;
   }
 
-  public static Expression of(Scan scan, TableSchema schema) {
-    return of(scan, schema, List.of());
-  }
-
-  /** For a table's files, which are also ruled out by their partitions. */
-  public static Expression of(Scan scan, TableSchema schema, List<PartitionSpec> specs) {
+  /**
+   * @param specs those of a table whose files are also ruled out by their partitions
+   * @param foreign whether another program may have written the files
+   */
+  public static Expression of(Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
     Expr filter = scan.filter();
-    return filter == null ? ANY : new Pruning(scan, schema, specs).convert(filter);
+    return filter == null ? ANY : new Pruning(scan, schema, specs, foreign).convert(filter);
   }
 
-  /** Whether the filter names the files to read, as that of a rewrite does. */
+/** Whether the filter names the files to read, as that of a rewrite does. */
   public static boolean namesFiles(Scan scan) {
     return !files(scan).test("");
   }
@@ -159,11 +162,28 @@ public final class Pruning {
     if (!exact) {
       return ANY;
     }
+    if (foreign && value instanceof String text) {
+      return compareForeignText(name.get(), operation, text);
+    }
     // Iceberg itself turns a long outside an int column's range into true or false.
     return comparisons.of(
         operation,
         name.get(),
         INTEGERS.contains(stored.kind()) ? value : IcebergTypes.value(stored, value));
+  }
+
+  /** A zero is read as U+FFFD, so a text that has one is greater than its file's bounds say. */
+  private Expression compareForeignText(String name, Operation operation, String text) {
+    boolean above = operation == Operation.GT || operation == Operation.GT_EQ;
+    if (text.indexOf('\uFFFD') >= 0 || (above && text.length() > LONGEST_FOREIGN_BOUND)) {
+      return ANY;
+    }
+    List<Expression> cases = Lists.newArrayList(comparisons.of(operation, name, text));
+    for (int end = 0; above && end < text.length(); end = text.offsetByCodePoints(end, 1)) {
+      String start = text.substring(0, end);
+      cases.add(Expressions.and(comparisons.of(Operation.GT, name, start), comparisons.of(Operation.LT, name, start + '\1')));
+    }
+    return combine(cases, Expressions::or);
   }
 
   private static Expr uncast(Expr value) {

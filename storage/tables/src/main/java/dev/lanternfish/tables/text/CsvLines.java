@@ -207,7 +207,7 @@ public final class CsvLines implements Lines {
     }
   }
 
-  static SqlException tooLong(long line) {
+  public static SqlException tooLong(long line) {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         "line "

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.text;
 
+import dev.lanternfish.tables.workbook.SheetAsCsv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterators;
@@ -123,7 +124,7 @@ public final class Unpacking {
         throw SqlException.unsupported("an archive that is packed this many times");
       }
       if (WORKBOOK.matcher(head).lookingAt()) {
-        return List.of(new Part(packed.name(), Workbook.asCsv(input, options))).iterator();
+        return List.of(new Part(packed.name(), SheetAsCsv.open(input, options))).iterator();
       }
       if (head.startsWith(ZIP)) {
         return Iterators.concat(

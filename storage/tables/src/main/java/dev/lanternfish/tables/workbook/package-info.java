@@ -1,0 +1,2 @@
+/** Reads Excel workbooks, in bounded memory. */
+package dev.lanternfish.tables.workbook;

@@ -1,0 +1,144 @@
+package dev.lanternfish.tables;
+
+import dev.lanternfish.core.expr.Expr;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeAll;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.knownbugs.KnownBug;
+import static dev.lanternfish.tables.Warehouse.assertFails;
+import static dev.lanternfish.tables.Warehouse.row;
+import static dev.lanternfish.tables.Warehouse.scanAll;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables that PyIceberg wrote give the values that it reads, or are refused. */
+class ForeignIcebergTest extends FileReading {
+  @TempDir static Path lake;
+
+  @BeforeAll
+  static void write() throws Exception {
+    Python.run(
+        lake,
+        """
+        import os, shutil, pyarrow as pa, pyarrow.parquet as pq
+        from pyiceberg.catalog.sql import SqlCatalog
+        from pyiceberg.manifest import DataFile
+        from pyiceberg.typedef import Record
+        from pyiceberg.types import LongType, StringType
+        home = 'file://' + os.getcwd()
+        catalog = SqlCatalog('c', uri='sqlite:///catalog.db', warehouse=home)
+        catalog.create_namespace('n')
+        def table(name, rows, by=None):
+            made = catalog.create_table('n.' + name, rows.schema, location=home + '/' + name)
+            if by:
+                with made.update_spec() as spec: spec.add_identity(by)
+            return made
+        def adopt(name, rows):
+            pq.write_table(rows, name + '.parquet')
+            made = table(name, rows); made.add_files([home + '/' + name + '.parquet'])
+            return made
+
+        t = table('regions', pa.table({'id': [1], 'region': ['east']}), 'region')
+        pq.write_table(pa.table([[1]], schema=pa.schema([pa.field('id', pa.int64(), metadata={'PARQUET:field_id': '1'})])), 'bare.parquet')
+        bare = DataFile.from_args(content=0, file_path=home + '/bare.parquet', file_format='PARQUET', partition=Record('east'), record_count=1, file_size_in_bytes=os.path.getsize('bare.parquet'))
+        bare.spec_id = t.spec().spec_id
+        with t.transaction() as change, change.update_snapshot().fast_append() as append: append.append_data_file(bare)
+
+        rows = pa.table({'ID': [1], 'id': [2]}); table('twins', rows).append(rows)
+        with adopt('cased', pa.table({'Name': ['old']})).update_schema() as change: change.add_column('name', StringType())
+        with adopt('nested', pa.table({'via': [[{'Channel': 'mail', 'phone': '555'}]]})).update_schema() as change:
+            change.rename_column('via.element.Channel', 'kind'); change.delete_column('via.element.phone')
+            change.add_column(('via', 'element', 'seen'), LongType())
+        rows = pa.table({'meta': [{'a': 1}]}); t = table('defaulted', rows); t.append(rows)
+        with t.update_schema() as change: change.add_column(('meta', 'priority'), LongType(), default_value=3)
+
+        rows = pa.table({'k': pa.array([1, 2], pa.int32())}); t = table('widened', rows, 'k'); t.append(rows)
+        shutil.copy(t.metadata_location[7:], 'narrow.metadata.json')
+        with t.update_schema() as change: change.update_column('k', LongType())
+
+        # A commit that fails leaves its metadata file, and the catalog as it was.
+        rows = pa.table({'id': [1, 2, 3]}); t = table('failed', rows); t.append(rows)
+        committed = t.metadata_location; t.delete('id < 3')
+        catalog.drop_table('n.failed'); catalog.register_table('n.failed', committed)
+
+        for name, values in dict(latin=[b'a', b'M\\xfcnchen'], halves=[b'\\xc3', b'\\xa9'], zero=[b'a', b'a\\0b', b'a~']).items():
+            pq.write_table(pa.table({'s': pa.array(values).view(pa.string())}), name + '.parquet')
+        """);
+  }
+
+  private List<List<Object>> where(ScanSource source, String operator, Object value) {
+    SqlType type = source.columns().getFirst().type();
+    return warehouse.read(scanAll(source, new Expr.Call(operator, List.of(new Expr.ColumnRef(0, type), new Expr.Constant(type, value)), SqlType.BOOLEAN)));
+  }
+
+  @Test
+  void aColumnThatIsOnlyInThePartitionIsNotReadAsNull() {
+    assertFails(() -> read("iceberg", lake.resolve("regions")), SqlState.FEATURE_NOT_SUPPORTED, "region");
+    assertThat(warehouse.read(new Scan(open("iceberg", lake.resolve("regions")), List.of(0), null))).containsExactly(row(1L));
+  }
+
+  @Test
+  void columnsWhoseNamesDifferInCaseDoNotGetEachOthersValues() {
+    assertFails(() -> read("iceberg", lake.resolve("twins")), SqlState.DUPLICATE_COLUMN, "\"id\"");
+    assertThat(read("iceberg", lake.resolve("cased"))).containsExactly("Name|name", "old|NULL");
+  }
+
+  @Test
+  void anImportedStructFollowsTheTablesSchema() {
+    assertThat(read("iceberg", lake.resolve("nested"))).containsExactly("via", "[{\"kind\": \"mail\", \"seen\": null}]");
+  }
+
+  @Test
+  void aNestedFieldsDefaultIsNotReadAsNull() {
+    assertFails(() -> read("iceberg", lake.resolve("defaulted")), SqlState.FEATURE_NOT_SUPPORTED, "priority");
+  }
+
+  @Test
+  void aPartitioningColumnMayBeWidenedAfterAQuery() {
+    assertThat(where(open("iceberg", lake.resolve("narrow.metadata.json")), "=", 1L)).containsExactly(row(1L));
+    assertThat(where(open("iceberg", lake.resolve("widened")), "=", 1L)).containsExactly(row(1L));
+  }
+
+  @Test
+  @KnownBug("K6")
+  void aFoldersFailedCommitIsNotRead() {
+    try {
+      assertThat(read("iceberg", lake.resolve("failed"))).containsExactly("id", "1", "2", "3");
+    } catch (SqlException refusal) {
+      assertThat(refusal.state()).isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latin.parquet", "halves.parquet"})
+  void textThatIsNotUtf8IsRefused(String name) {
+    assertFails(() -> read("parquet", lake.resolve(name)), SqlState.CHARACTER_NOT_IN_REPERTOIRE, name, "\"s\"");
+  }
+
+  @Test
+  void aReplacedZeroIsNotRuledOutByTheBoundsThatItHadBefore() {
+    ScanSource source = open("parquet", lake.resolve("zero.parquet"));
+
+    assertThat(where(source, "=", "a\uFFFDb")).contains(row("a\uFFFDb"));
+    assertThat(where(source, ">", "aé")).contains(row("a\uFFFDb"));
+    assertThat(where(source, ">", "b")).isEmpty();
+  }
+}
