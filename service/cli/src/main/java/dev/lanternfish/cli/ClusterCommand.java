@@ -91,6 +91,11 @@ final class ClusterCommand {
           .printf(
               "SQL is served on 127.0.0.1:%d. Connect with:  . %s && psql%n",
               first.sqlPort(), dir.toAbsolutePath().normalize().resolve("env"));
+      if (cluster.withdrawWrongPassword()) {
+        out()
+            .println(
+                "The store has its own password for admin, so env has none. If it is lost, run 'lanternfish reset-admin-password'.");
+      }
       out().printf("The console is at http://127.0.0.1:%d%n", first.httpPort());
       return 0;
     }

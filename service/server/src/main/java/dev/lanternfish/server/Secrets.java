@@ -89,6 +89,10 @@ public final class Secrets {
   }
 
   private String variable(String name) {
-    return environment.getOrDefault(name, "");
+    String value = environment.getOrDefault(name, "");
+    // Java puts it for each byte that it cannot decode, so different secrets would be equal.
+    checkArgument(
+        value.indexOf('\uFFFD') < 0, "%s must be UTF-8, and be read in a UTF-8 locale", name);
+    return value;
   }
 }

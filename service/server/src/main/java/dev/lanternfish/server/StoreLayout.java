@@ -15,7 +15,11 @@ public final class StoreLayout {
   private static final String ANSWERS = "answers/";
 
   public static final Layout CURRENT =
-      new Layout(List.of(ANSWERS, "vector-spaces/"), StoreLayout::verify, Upgrade.STEPS);
+      new Layout(
+          List.of(ANSWERS, "vector-spaces/"),
+          AnswerFiles::series,
+          StoreLayout::verify,
+          Upgrade.STEPS);
 
   private StoreLayout() {}
 

@@ -62,4 +62,10 @@ class SecretsTest {
   private static String password(Map<String, String> environment) throws IOException {
     return new Secrets(environment).adminPassword();
   }
+
+  @Test
+  void aSecretWhoseLettersWereLostInDecodingIsRefused() {
+    assertThatThrownBy(() -> password(Map.of(CLUSTER_SECRET, "\uFFFD".repeat(24))))
+        .hasMessageContaining("UTF-8");
+  }
 }

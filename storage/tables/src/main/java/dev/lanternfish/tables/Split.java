@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows an estimate
  * @param deletes the Iceberg delete files that apply to it
  * @param following small files of the same partition, which are read after it and are in its rows
- * @param partitionFields in another engine's table, the ids of those that its partition gives a value
+ * @param partitionFields in another engine's table, the ids of those that its partition gives a
+ *     value
  */
 public record Split(
     ScanSource.File file,
@@ -23,7 +24,9 @@ public record Split(
     long rows,
     List<DeleteFile> deletes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Split> following, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> partitionFields) {
+        List<Split> following,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> partitionFields) {
   private static final long READER_BYTES = 2 << 20;
   private static final long MOST_BUFFERED_BYTES = 14 << 20;
 
@@ -45,7 +48,13 @@ public record Split(
     Split first = files.getFirst();
     long rows = files.stream().mapToLong(Split::rows).sum();
     return new Split(
-        first.file, 0, first.length, rows, List.of(), List.copyOf(files.subList(1, files.size())), List.of());
+        first.file,
+        0,
+        first.length,
+        rows,
+        List.of(),
+        List.copyOf(files.subList(1, files.size())),
+        List.of());
   }
 
   public static Split whole(ScanSource.File file, long rows) {

@@ -33,7 +33,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -44,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
   private static final Layout LAYOUT =
-      new Layout(List.of("answers/"), (_, _) -> {}, Migration.NONE);
+      new Layout(List.of("answers/"), key -> key.replace("+", ""), (_, _) -> {}, Migration.NONE);
 
   @TempDir Path directory;
   private ObjectStore store;
@@ -222,6 +224,27 @@ class BackupTest {
     assertThat(backup.list("answers/"))
         .extracting(ObjectStore.Listed::key)
         .containsExactly("answers/a+++");
+  }
+
+  @Test
+  void answersThatKeepComingAndBeingMergedDoNotStopABackup() {
+    IntStream.range(0, 30).forEach(series -> store.put("answers/" + series + "s", new byte[] {1}));
+    Set<String> merged = ConcurrentHashMap.newKeySet();
+    beforeWrite =
+        key -> {
+          // Each series is merged once, and each merge begins a new one.
+          if (key.matches("answers/.*s") && merged.add(key)) {
+            store.put(key + "+", new byte[] {1, 2});
+            store.delete(key);
+            store.put(key + "s", new byte[] {3});
+          }
+        };
+
+    Backup.run(store, backup, LAYOUT);
+
+    assertThat(backup.list("answers/"))
+        .filteredOn(file -> file.key().matches("answers/\\d+s\\+"))
+        .hasSize(30);
   }
 
   @Test

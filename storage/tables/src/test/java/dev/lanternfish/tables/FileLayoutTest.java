@@ -4,9 +4,11 @@ import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
 import io.airlift.slice.Slices;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -136,5 +138,18 @@ class FileLayoutTest {
       result.next();
       return result.getString(1);
     }
+  }
+
+  @Test
+  void partitionFieldsThatAvroWouldGiveOneNameAreRefusedAtOnce() {
+    Warehouse.assertFails(
+        () ->
+            new Warehouse(new InMemoryStore())
+                .create(
+                    "\"a b\", a_x20b",
+                    Warehouse.column("a b", SqlType.BIGINT),
+                    Warehouse.column("a_x20b", SqlType.BIGINT)),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "a_x20b");
   }
 }

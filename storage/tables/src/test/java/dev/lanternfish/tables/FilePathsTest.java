@@ -1,15 +1,5 @@
 package dev.lanternfish.tables;
 
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.format.Type;
-import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.format.SchemaElement;
-import dev.lanternfish.core.type.Interval;
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
-import java.io.ByteArrayOutputStream;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -17,11 +7,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +24,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -231,20 +231,30 @@ class FilePathsTest extends FileReading {
     List<SchemaElement> schema =
         List.of(
             new SchemaElement("table").setNum_children(1),
-            new SchemaElement("tags").setRepetition_type(FieldRepetitionType.OPTIONAL).setConverted_type(ConvertedType.MAP).setNum_children(1),
-            new SchemaElement("key_value").setRepetition_type(FieldRepetitionType.REPEATED).setNum_children(1),
-            new SchemaElement("key").setRepetition_type(FieldRepetitionType.REQUIRED).setType(Type.INT32));
+            new SchemaElement("tags")
+                .setRepetition_type(FieldRepetitionType.OPTIONAL)
+                .setConverted_type(ConvertedType.MAP)
+                .setNum_children(1),
+            new SchemaElement("key_value")
+                .setRepetition_type(FieldRepetitionType.REPEATED)
+                .setNum_children(1),
+            new SchemaElement("key")
+                .setRepetition_type(FieldRepetitionType.REQUIRED)
+                .setType(Type.INT32));
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
     byte[] magic = "PAR1".getBytes(UTF_8);
     byte[] length = Ints.toByteArray(Integer.reverseBytes(footer.size()));
-    Path file = Files.write(directory.resolve("keys"), Bytes.concat(magic, footer.toByteArray(), length, magic));
+    Path file =
+        Files.write(
+            directory.resolve("keys"), Bytes.concat(magic, footer.toByteArray(), length, magic));
 
     assertThat(read("parquet", file)).containsExactly("tags");
   }
 
   @Test
   void anExportedIntervalIsReadAsOne() throws IOException {
-    assertThat(read("parquet", parquet("x", SqlType.INTERVAL, new Interval(1, -2, 3_000_001)))).endsWith("1 mon -2 days +00:00:03.000001");
+    assertThat(read("parquet", parquet("x", SqlType.INTERVAL, new Interval(1, -2, 3_000_001))))
+        .endsWith("1 mon -2 days +00:00:03.000001");
   }
 }

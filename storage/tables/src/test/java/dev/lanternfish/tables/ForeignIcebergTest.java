@@ -1,31 +1,22 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.expr.Expr;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeAll;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.knownbugs.KnownBug;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.store.ObjectStore;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,13 +77,21 @@ class ForeignIcebergTest extends FileReading {
 
   private List<List<Object>> where(ScanSource source, String operator, Object value) {
     SqlType type = source.columns().getFirst().type();
-    return warehouse.read(scanAll(source, new Expr.Call(operator, List.of(new Expr.ColumnRef(0, type), new Expr.Constant(type, value)), SqlType.BOOLEAN)));
+    return warehouse.read(
+        scanAll(
+            source,
+            new Expr.Call(
+                operator,
+                List.of(new Expr.ColumnRef(0, type), new Expr.Constant(type, value)),
+                SqlType.BOOLEAN)));
   }
 
   @Test
   void aColumnThatIsOnlyInThePartitionIsNotReadAsNull() {
-    assertFails(() -> read("iceberg", lake.resolve("regions")), SqlState.FEATURE_NOT_SUPPORTED, "region");
-    assertThat(warehouse.read(new Scan(open("iceberg", lake.resolve("regions")), List.of(0), null))).containsExactly(row(1L));
+    assertFails(
+        () -> read("iceberg", lake.resolve("regions")), SqlState.FEATURE_NOT_SUPPORTED, "region");
+    assertThat(warehouse.read(new Scan(open("iceberg", lake.resolve("regions")), List.of(0), null)))
+        .containsExactly(row(1L));
   }
 
   @Test
@@ -103,17 +102,22 @@ class ForeignIcebergTest extends FileReading {
 
   @Test
   void anImportedStructFollowsTheTablesSchema() {
-    assertThat(read("iceberg", lake.resolve("nested"))).containsExactly("via", "[{\"kind\": \"mail\", \"seen\": null}]");
+    assertThat(read("iceberg", lake.resolve("nested")))
+        .containsExactly("via", "[{\"kind\": \"mail\", \"seen\": null}]");
   }
 
   @Test
   void aNestedFieldsDefaultIsNotReadAsNull() {
-    assertFails(() -> read("iceberg", lake.resolve("defaulted")), SqlState.FEATURE_NOT_SUPPORTED, "priority");
+    assertFails(
+        () -> read("iceberg", lake.resolve("defaulted")),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "priority");
   }
 
   @Test
   void aPartitioningColumnMayBeWidenedAfterAQuery() {
-    assertThat(where(open("iceberg", lake.resolve("narrow.metadata.json")), "=", 1L)).containsExactly(row(1L));
+    assertThat(where(open("iceberg", lake.resolve("narrow.metadata.json")), "=", 1L))
+        .containsExactly(row(1L));
     assertThat(where(open("iceberg", lake.resolve("widened")), "=", 1L)).containsExactly(row(1L));
   }
 
@@ -130,7 +134,11 @@ class ForeignIcebergTest extends FileReading {
   @ParameterizedTest
   @ValueSource(strings = {"latin.parquet", "halves.parquet"})
   void textThatIsNotUtf8IsRefused(String name) {
-    assertFails(() -> read("parquet", lake.resolve(name)), SqlState.CHARACTER_NOT_IN_REPERTOIRE, name, "\"s\"");
+    assertFails(
+        () -> read("parquet", lake.resolve(name)),
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        name,
+        "\"s\"");
   }
 
   @Test

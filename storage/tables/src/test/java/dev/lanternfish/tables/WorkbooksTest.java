@@ -1,37 +1,27 @@
 package dev.lanternfish.tables;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.text.Unpacking;
-import java.util.Map;
-import java.time.ZoneOffset;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static dev.lanternfish.tables.Warehouse.assertFails;
-import static dev.lanternfish.tables.Warehouse.row;
-import static dev.lanternfish.tables.Warehouse.scanAll;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.Scan;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.text.TextOptions;
+import dev.lanternfish.tables.text.Unpacking;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cells as Excel stores them. */
 class WorkbooksTest extends FileReading {
@@ -49,25 +39,43 @@ class WorkbooksTest extends FileReading {
 
   /** Each row is its cells' XML. The format is a code, or the id of a built-in one. */
   private Path workbook(String... rows) throws IOException {
-    String link = "<Relationship Id='%s' Type='http://schemas.openxmlformats.org/officeDocument/2006/relationships/%1$s' Target='%s'/>";
-    String type = "<Override PartName='/xl/%s.xml' ContentType='application/vnd.openxmlformats-officedocument.spreadsheetml.%s+xml'/>";
+    String link =
+        "<Relationship Id='%s' Type='http://schemas.openxmlformats.org/officeDocument/2006/relationships/%1$s' Target='%s'/>";
+    String type =
+        "<Override PartName='/xl/%s.xml' ContentType='application/vnd.openxmlformats-officedocument.spreadsheetml.%s+xml'/>";
     boolean builtIn = format.matches("[1-9]\\d|0");
     List<String> parts =
         List.of(
             "[Content_Types].xml",
-            "<Types>" + type.formatted("workbook", "sheet.main") + type.formatted("styles", "styles") + type.formatted("strings", "sharedStrings") + "</Types>",
+            "<Types>"
+                + type.formatted("workbook", "sheet.main")
+                + type.formatted("styles", "styles")
+                + type.formatted("strings", "sharedStrings")
+                + "</Types>",
             "_rels/.rels",
-            "<Relationships>" + link.formatted("officeDocument", "xl/workbook.xml") + "</Relationships>",
+            "<Relationships>"
+                + link.formatted("officeDocument", "xl/workbook.xml")
+                + "</Relationships>",
             "xl/_rels/workbook.xml.rels",
-            "<Relationships>" + link.formatted("worksheet", "/xl/sheet.xml") + link.formatted("styles", "styles.xml") + link.formatted("sharedStrings", "strings.xml") + "</Relationships>",
+            "<Relationships>"
+                + link.formatted("worksheet", "/xl/sheet.xml")
+                + link.formatted("styles", "styles.xml")
+                + link.formatted("sharedStrings", "strings.xml")
+                + "</Relationships>",
             "xl/workbook.xml",
-            "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><workbookPr " + properties + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets></workbook>",
+            "<workbook xmlns:r='http://schemas.openxmlformats.org/officeDocument/2006/relationships'><workbookPr "
+                + properties
+                + "/><sheets><sheet name='A' sheetId='1' r:id='worksheet'/></sheets></workbook>",
             "xl/styles.xml",
-            "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='%s'/></numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='%s'/></cellXfs></styleSheet>".formatted(format, builtIn ? format : "164"),
+            "<styleSheet><numFmts><numFmt numFmtId='164' formatCode='%s'/></numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='%s'/></cellXfs></styleSheet>"
+                .formatted(format, builtIn ? format : "164"),
             "xl/strings.xml",
             "<sst>" + strings + "</sst>",
             "xl/sheet.xml",
-            IntStream.range(0, rows.length).mapToObj(i -> "<row r='" + (i + 1) + "'>" + rows[i] + "</row>").collect(Collectors.joining("", "<worksheet><sheetData>", "</sheetData></worksheet>")));
+            IntStream.range(0, rows.length)
+                .mapToObj(i -> "<row r='" + (i + 1) + "'>" + rows[i] + "</row>")
+                .collect(
+                    Collectors.joining("", "<worksheet><sheetData>", "</sheetData></worksheet>")));
     Path path = directory.resolve("book.xlsx");
     try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(path))) {
       for (int i = 0; i < parts.size(); i += 2) {
@@ -83,7 +91,10 @@ class WorkbooksTest extends FileReading {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       14 | 46037 | 2026-01-15
       31 | 46037 | 2026-01-15
       55 | 46037 | 2026-01-15
@@ -114,22 +125,41 @@ class WorkbooksTest extends FileReading {
 
   @Test
   void textIsUnescapedAndHasNoReadingAids() throws IOException {
-    strings = "<si><t>unused</t></si><si><r><t>one_x000D_\n</t></r><r><t>_x005F_x0041_</t></r></si>";
+    strings =
+        "<si><t>unused</t></si><si><r><t>one_x000D_\n</t></r><r><t>_x005F_x0041_</t></r></si>";
 
     assertThat(cell("<c t='s'><v>1</v></c>")).isEqualTo("one\r\n_x0041_");
-    assertThat(cell("<c t='inlineStr'><is><t>東京</t><rPh><t>トウキョウ</t></rPh></is></c>")).isEqualTo("東京");
+    assertThat(cell("<c t='inlineStr'><is><t>東京</t><rPh><t>トウキョウ</t></rPh></is></c>"))
+        .isEqualTo("東京");
     assertThat(cell(text("&amp;".repeat(200_000)))).hasSize(200_000);
   }
 
   @Test
   void optionsApplyToTheCellsAndNotToHowTheyAreCarried() throws IOException {
-    assertThat(read("csv", workbook(text("v"), text("12,50"), number("1.234"), number("0.125")), "decimal", ","))
+    assertThat(
+            read(
+                "csv",
+                workbook(text("v"), text("12,50"), number("1.234"), number("0.125")),
+                "decimal",
+                ","))
         .containsExactly("v", "12.50", "1.234", "0.125");
-    assertThat(read("csv", workbook(text("id") + text("v"), number("1") + text("n/a"), number("2") + "<c/>"), "null", "n/a"))
+    assertThat(
+            read(
+                "csv",
+                workbook(text("id") + text("v"), number("1") + text("n/a"), number("2") + "<c/>"),
+                "null",
+                "n/a"))
         .containsExactly("id|v", "1|NULL", "2|NULL");
-    assertThat(read("csv", workbook(text("name") + text("n"), text("a") + number("1"), "", text("Confidential")), "footer", "skip"))
+    assertThat(
+            read(
+                "csv",
+                workbook(
+                    text("name") + text("n"), text("a") + number("1"), "", text("Confidential")),
+                "footer",
+                "skip"))
         .containsExactly("name|n", "a|1");
-    assertFails(() -> cell(text("a"), "quote", ""), SqlState.INVALID_PARAMETER_VALUE, "quote", "workbook");
+    assertFails(
+        () -> cell(text("a"), "quote", ""), SqlState.INVALID_PARAMETER_VALUE, "quote", "workbook");
   }
 
   @Test
@@ -139,7 +169,8 @@ class WorkbooksTest extends FileReading {
     strings = "";
     long before = usedHeap();
 
-    try (InputStream text = Unpacking.only(new ByteArrayInputStream(book), new TextOptions(Map.of(), ZoneOffset.UTC))) {
+    try (InputStream text =
+        Unpacking.only(new ByteArrayInputStream(book), new TextOptions(Map.of(), ZoneOffset.UTC))) {
       assertThat(usedHeap() - before).isLessThan(20 << 20);
       assertThat(new String(text.readAllBytes(), UTF_8)).contains("x".repeat(1_000));
     }

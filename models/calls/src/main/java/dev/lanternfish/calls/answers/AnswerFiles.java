@@ -13,4 +13,9 @@ public final class AnswerFiles {
       throw StoreException.damaged(store.uri(file.key()), null);
     }
   }
+
+  /** What a file shares with any that it is merged into. Another key is a series by itself. */
+  public static String series(String key) {
+    return Segment.Name.parse(key).map(name -> String.valueOf(name.series())).orElse(key);
+  }
 }

@@ -29,8 +29,9 @@ record Entry(byte[] bytes) {
   static boolean scan(byte[] bytes, List<Entry> into) {
     return Records.scan(
         bytes,
-        (kind, record) -> {
-          if (kind == Records.Kind.ANSWER && record.remaining() >= VALUE) {
+        Records.Kind.ANSWER,
+        record -> {
+          if (record.remaining() >= VALUE) {
             byte[] copy = new byte[record.remaining()];
             record.get(copy);
             into.add(new Entry(copy));

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -35,11 +35,12 @@ final class Records {
   }
 
   /**
-   * Hands over each sound record, header included. After damage it goes on from the next one.
+   * Hands over each sound record of one kind, header included. After damage it goes on from the
+   * next one. Another kind counts as damage, since one flipped bit of the checksum makes one.
    *
    * @return whether nothing was damaged
    */
-  static boolean scan(byte[] bytes, BiConsumer<Kind, ByteBuffer> reader) {
+  static boolean scan(byte[] bytes, Kind wanted, Consumer<ByteBuffer> reader) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     boolean sound = true;
     int at = 0;
@@ -50,7 +51,11 @@ final class Records {
         at++;
       } else {
         int size = HEADER_BYTES + in.getInt(at);
-        reader.accept(KINDS[kind], in.slice(at, size));
+        if (KINDS[kind] == wanted) {
+          reader.accept(in.slice(at, size));
+        } else {
+          sound = false;
+        }
         at += size;
       }
     }

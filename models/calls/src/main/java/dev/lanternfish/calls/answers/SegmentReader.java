@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,9 +106,13 @@ final class SegmentReader {
     if (answerOffsets.length == 0 || answerOffsets[Deal.SHARDS] != file.size()) {
       return false;
     }
-    return Stream.of(fingerprintOffsets, answerOffsets)
-        .flatMap(offsets -> ranges(offsets, Segment.allShards()).stream())
-        .allMatch(range -> Records.scan(read(range), (_, _) -> {}));
+    return holdsOnly(Records.Kind.FINGERPRINTS, fingerprintOffsets)
+        && holdsOnly(Records.Kind.ANSWER, answerOffsets);
+  }
+
+  private boolean holdsOnly(Records.Kind kind, int[] offsets) {
+    return ranges(offsets, Segment.allShards()).stream()
+        .allMatch(range -> Records.scan(read(range), kind, _ -> {}));
   }
 
   private static boolean decodeFingerprints(byte[] record, List<Fingerprint> into) {

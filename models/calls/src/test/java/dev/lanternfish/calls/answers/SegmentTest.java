@@ -255,4 +255,15 @@ class SegmentTest {
     var found = local.get(SHELF, entries.stream().map(Entry::key).toList(), NOW).iterator();
     return entries.stream().filter(_ -> !(found.next() instanceof Found.Nowhere)).toList();
   }
+
+  @Test
+  void aFlippedBitDoesNotPassAnAnswerOffAsAnotherKindOfRecord() {
+    Entry answer = upload(samples.entries(1, 20)).getFirst();
+    ObjectStore.Listed file = store.list("").getFirst();
+    byte[] content = store.get(file.key()).orElseThrow();
+    content[content.length - answer.bytes().length + Records.HEADER_BYTES - 1] ^= 1;
+    store.put(file.key(), content);
+
+    assertThatThrownBy(() -> AnswerFiles.verify(store, file)).hasMessageContaining(file.key());
+  }
 }

@@ -3,6 +3,7 @@ package dev.lanternfish.cli.local;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.engine.catalog.Bootstrap;
@@ -10,6 +11,7 @@ import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.server.Secrets;
 import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -104,7 +106,9 @@ public final class LocalCluster {
         checkChange(before.get().shape, shape);
       }
       if (served.isEmpty()) {
-        initStore(shape.store());
+        try (ObjectStore store = open(shape.store())) {
+          Catalogs.init(store);
+        }
       }
       Saved saved =
           new Saved(
@@ -123,12 +127,31 @@ public final class LocalCluster {
         save(served.orElse(saved.afterFailedFirstStart()));
         throw e;
       }
-      writeOwnerOnly(
-          "env",
-          clientEnvironment(0).entrySet().stream()
-              .map(variable -> "export " + variable.getKey() + "=" + variable.getValue() + "\n")
-              .collect(Collectors.joining()));
+      writeEnv(clientEnvironment(0));
     }
+  }
+
+  /**
+   * Takes the password out of the env file unless the store accepts it, which a restored one does
+   * not. Returns whether it did.
+   */
+  public boolean withdrawWrongPassword() throws IOException {
+    Saved saved = saved();
+    try (ObjectStore store = open(saved.shape.store())) {
+      if (Bootstrap.isAdministratorsPassword(new Catalog(store), saved.adminPassword)) {
+        return false;
+      }
+    }
+    writeEnv(Maps.filterKeys(clientEnvironment(0), name -> !name.equals("PGPASSWORD")));
+    return true;
+  }
+
+  private void writeEnv(Map<String, String> variables) throws IOException {
+    writeOwnerOnly(
+        "env",
+        variables.entrySet().stream()
+            .map(variable -> "export " + variable.getKey() + "=" + variable.getValue() + "\n")
+            .collect(Collectors.joining()));
   }
 
   /** Starts the nodes that are down. */
@@ -204,12 +227,10 @@ public final class LocalCluster {
     return hosts.address(new LocalNode(dir, saved().shape, Role.COORDINATOR, coordinator));
   }
 
-  private void initStore(NodeConfig.Store location) {
+  private ObjectStore open(NodeConfig.Store location) {
     Map<String, String> environment = new HashMap<>(System.getenv());
     environment.putAll(nodeEnvironment);
-    try (ObjectStore store = location.open(environment)) {
-      Catalogs.init(store);
-    }
+    return location.open(environment);
   }
 
   private void checkChange(ClusterShape from, ClusterShape to) throws IOException {

@@ -44,6 +44,14 @@ public final class Bootstrap {
     }
   }
 
+  public static boolean isAdministratorsPassword(Catalog store, String password) {
+    return new Draft(store.snapshot())
+        .get(Keyspace.ROLES, ADMINISTRATOR)
+        .map(RoleEntry::password)
+        .filter(verifier -> verifier.matches(password))
+        .isPresent();
+  }
+
   /** Makes {@code admin} an administrator who logs in with this password, whatever became of it. */
   public static void resetAdministrator(Catalog store, String password) {
     ScramVerifier verifier = ScramVerifier.of(password);

@@ -17,7 +17,6 @@ import dev.lanternfish.tables.PageSource;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableColumn;
 import dev.lanternfish.tables.copy.CopyFormat;
-import dev.lanternfish.tables.copy.ParquetExport;
 import io.trino.spi.Page;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -87,7 +86,7 @@ public final class Copies {
     Optional<CopyFormat> text = parquet ? Optional.empty() : textFormat(copy.options());
     Encoding encoding =
         parquet
-            ? ParquetExport::write
+            ? DecimalExport::write
             : text.isPresent() ? new CopyLines(text.get())::write : BinaryCopy::write;
 
     Result.Rows rows = new Queries(scope).select(copy.query(), Long.MAX_VALUE);

@@ -15,6 +15,7 @@ import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -57,15 +60,16 @@ public final class Backup {
     Instant taken = Instant.now();
     Source source = new Source(store, layout, Source::fail);
     Claim.make(CLAIM, store, target);
-    return new Backup(source, target).run(taken, layout.folders());
+    return new Backup(source, target).run(taken, layout);
   }
 
-  private Outcome run(Instant taken, List<String> folders) {
+  private Outcome run(Instant taken, Layout layout) {
     long number = Inventory.lastNumber(target) + 1;
     Inventory.newest(target).ifPresent(this::carryOn);
     List<String> ours =
         Stream.concat(
-                Stream.of(FileNames.ROOT, Inventory.FOLDER, Inventory.VERSIONS), folders.stream())
+                Stream.of(FileNames.ROOT, Inventory.FOLDER, Inventory.VERSIONS),
+                layout.folders().stream())
             .toList();
     ours.forEach(folder -> target.discardUploads(folder, _ -> true));
     ours.forEach(
@@ -81,15 +85,7 @@ public final class Backup {
                 Inventory.versionKey(source.catalog(), version.version()),
                 CatalogCopies.seal(version)));
     addAll(tableFiles);
-    // A file that is merged away, before it is read or while it is listed, has a successor.
-    addAll(source.otherFiles());
-    for (int listing = 1; !addAll(source.otherFiles()); listing++) {
-      if (listing == MAX_LISTINGS) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "stored answers are replaced faster than they are copied");
-      }
-    }
+    addOtherFiles(layout.series());
 
     JsonNode catalog = CatalogCopies.toJson(source.catalog());
     take(
@@ -160,13 +156,41 @@ public final class Backup {
         });
   }
 
-  /** False if some file had been replaced. */
-  private boolean addAll(List<Source.File> files) {
-    List<Optional<Inventory.File>> added =
-        Parallel.map(
-            files.stream().filter(file -> !held.containsKey(file.key())).toList(), this::add);
-    added.stream().flatMap(Optional::stream).forEach(file -> held.put(file.key(), file));
-    return added.stream().allMatch(Optional::isPresent);
+  /**
+   * A file that is merged away, before it is read or while it is listed, has a successor in its
+   * series. So all are listed twice, and after that only the series that lost a file are copied
+   * again. What the others gain meanwhile is newer than the backup.
+   */
+  private void addOtherFiles(UnaryOperator<String> series) {
+    addAll(source.otherFiles());
+    Predicate<String> unfinished = _ -> true;
+    for (int listing = 0; listing < MAX_LISTINGS; listing++) {
+      Predicate<String> wanted = unfinished;
+      List<Source.File> files =
+          source.otherFiles().stream()
+              .filter(file -> wanted.test(series.apply(file.key())))
+              .sorted(Comparator.comparing(file -> series.apply(file.key())))
+              .toList();
+      addAll(files);
+      Set<String> lost =
+          files.stream()
+              .map(Source.File::key)
+              .filter(key -> !held.containsKey(key))
+              .map(series)
+              .collect(Collectors.toSet());
+      if (lost.isEmpty()) {
+        return;
+      }
+      unfinished = lost::contains;
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "stored answers are replaced faster than they are copied");
+  }
+
+  /** Leaves out the files that have been replaced. */
+  private void addAll(List<Source.File> files) {
+    Parallel.map(files.stream().filter(file -> !held.containsKey(file.key())).toList(), this::add)
+        .forEach(added -> added.ifPresent(file -> held.put(file.key(), file)));
   }
 
   private Optional<Inventory.File> add(Source.File file) {

@@ -4,14 +4,19 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Migration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * What the layers above tables keep in a store.
  *
  * @param folders those to copy besides the tables. A file in one may be replaced by another at any
  *     time, provided that the other is written first
+ * @param series gives a key and those of the files that may replace it one name
  * @param check reads a file of those folders, and throws if it is damaged
  * @param upgrade makes a catalog of format 1 one of format 2
  */
 public record Layout(
-    List<String> folders, BiConsumer<ObjectStore, ObjectStore.Listed> check, Migration upgrade) {}
+    List<String> folders,
+    UnaryOperator<String> series,
+    BiConsumer<ObjectStore, ObjectStore.Listed> check,
+    Migration upgrade) {}

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvFile implements TextFile {
   private static final int ROWS_TO_JUDGE_HEADER = 100;
   private static final Pattern WITH_COMMA = Pattern.compile("-?\\d+,\\d+");
-private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private final CsvLines records;
   private final Lines lines;
@@ -195,15 +195,20 @@ private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
     List<TypeGuess> columns =
         names.stream().map(name -> guesses.computeIfAbsent(name, _ -> new TypeGuess())).toList();
     boolean decimalComma = settled.text("decimal", "").equals(",");
-for (long row = 0; row < rows; row++) {
+    for (long row = 0; row < rows; row++) {
       Line line = next();
       if (line == null) {
         return row;
       }
       for (int i = 0; i < columns.size(); i++) {
         String field = line.fields().get(i);
-        
-        columns.get(i).addField(field != null && decimalComma && WITH_COMMA.matcher(field).matches() ? field.replace(',', '.') : field);
+
+        columns
+            .get(i)
+            .addField(
+                field != null && decimalComma && WITH_COMMA.matcher(field).matches()
+                    ? field.replace(',', '.')
+                    : field);
       }
     }
     return rows;

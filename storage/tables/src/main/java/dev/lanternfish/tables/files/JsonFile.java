@@ -1,9 +1,6 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.tables.text.CsvLines;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.StringWriter;
-import java.io.FilterInputStream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -21,12 +18,15 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.expr.Category;
 import dev.lanternfish.expr.value.JsonText;
+import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,10 +63,11 @@ final class JsonFile implements TextFile {
 
   private final TextOptions options;
   private long line;
- private long rowCharacters;
+  private long rowCharacters;
 
-  JsonFile(InputStream rows, TextOptions options) { this.options = options;
- InputStream input = limited(rows);
+  JsonFile(InputStream rows, TextOptions options) {
+    this.options = options;
+    InputStream input = limited(rows);
     try {
       // Jackson reads bytes faster than characters, and knows the byte-order marks.
       parser =
@@ -78,7 +79,9 @@ final class JsonFile implements TextFile {
     }
   }
 
-  /** Fails a row that is too long while it is still being read, give or take the parser's buffer. */
+  /**
+   * Fails a row that is too long while it is still being read, give or take the parser's buffer.
+   */
   private InputStream limited(InputStream rows) {
     return new FilterInputStream(rows) {
       @Override
@@ -188,10 +191,7 @@ final class JsonFile implements TextFile {
           "line %d, column \"%s\": the first rows made this column %s, and this value is of another kind; raise sample_rows"
               .formatted(line, column.name(), column.type()));
     }
-    return storable(
-        parser.currentToken().isScalarValue()
-            ? parser.getText()
-            : nestedAsText());
+    return storable(parser.currentToken().isScalarValue() ? parser.getText() : nestedAsText());
   }
 
   private String nestedAsText() throws IOException {
@@ -200,7 +200,10 @@ final class JsonFile implements TextFile {
       int depth = 0;
       do {
         copy.copyCurrentEventExact(parser);
-        depth += parser.currentToken().isStructStart() ? 1 : parser.currentToken().isStructEnd() ? -1 : 0;
+        depth +=
+            parser.currentToken().isStructStart()
+                ? 1
+                : parser.currentToken().isStructEnd() ? -1 : 0;
       } while (depth > 0 && parser.nextToken() != null);
     }
     return text.toString();
@@ -220,16 +223,20 @@ final class JsonFile implements TextFile {
     return nextRow(
         () -> {
           Map<String, JsonNode> object = new LinkedHashMap<>();
-          for (String key; object.size() <= MAX_COLUMNS && (key = parser.nextFieldName()) != null; ) {
+          for (String key;
+              object.size() <= MAX_COLUMNS && (key = parser.nextFieldName()) != null; ) {
             // The guess needs only to know that a value is nested, and its tree may be huge.
-            JsonNode value = parser.nextToken().isStructStart() ? MAPPER.createArrayNode() : MAPPER.readTree(parser);
+            JsonNode value =
+                parser.nextToken().isStructStart()
+                    ? MAPPER.createArrayNode()
+                    : MAPPER.readTree(parser);
             parser.skipChildren();
             if (object.put(Line.name(storable(key)), value) != null) {
               throw sameKeys();
             }
           }
 
-return object;
+          return object;
         });
   }
 
@@ -237,7 +244,7 @@ return object;
   private <T> @Nullable T nextRow(IOSupplier<T> reader) {
     try {
       rowCharacters = 0;
-JsonToken token = parser.nextToken();
+      JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY
           || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot())) {
         token = parser.nextToken();

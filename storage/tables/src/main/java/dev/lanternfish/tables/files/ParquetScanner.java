@@ -24,12 +24,10 @@ import dev.lanternfish.tables.schema.TableSchema;
 import io.trino.parquet.metadata.BlockMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -77,7 +75,7 @@ public final class ParquetScanner implements Scanner {
     List<Column> columns = footer.sqlColumns();
     columns.forEach(column -> footer.requireUnique(column.name(), file.uri()));
 
-return columns.stream()
+    return columns.stream()
         .map(
             column ->
                 new Seen(column, footer.isAllNull(requireNonNull(footer.byName(column.name())))))

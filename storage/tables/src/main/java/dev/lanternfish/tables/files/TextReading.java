@@ -34,7 +34,7 @@ record TextReading(Scan scan, TextOptions options) {
       private @Nullable Iterator<Unpacking.Part> parts;
       private @Nullable LinePages pages;
       private String partName = "";
- private @Nullable InputStream partText;
+      private @Nullable InputStream partText;
 
       @Override
       public @Nullable SourcePage next() {

@@ -96,7 +96,13 @@ public final class TextScanner implements Scanner {
         while (naming(files.get(i), "", parts::hasNext)) {
           Unpacking.Part part = parts.next();
           long wanted = rows > 0 ? rows : LATER_ROWS;
-          try (InputStream text = part.text()) { rows -= naming( files.get(i), part.name(), () -> TextFile.of(format, text, options).sample(guesses, wanted)); }
+          try (InputStream text = part.text()) {
+            rows -=
+                naming(
+                    files.get(i),
+                    part.name(),
+                    () -> TextFile.of(format, text, options).sample(guesses, wanted));
+          }
           if (!guesses.isEmpty()) {
             values.putIfAbsent(TextReading.FIRST_WIDTH, String.valueOf(guesses.size()));
           }

@@ -6,12 +6,15 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +50,15 @@ public final class Partitioning {
         throw invalid(text, String.valueOf(e.getMessage()));
       }
     }
-    return spec.build();
+    PartitionSpec built = spec.build();
+    Set<String> stored = new HashSet<>();
+    for (PartitionField each : built.fields()) {
+      String name = AvroSchemaUtil.makeCompatibleName(each.name());
+      if (!stored.add(name)) {
+        throw invalid(text, "manifests would name two of its fields " + name);
+      }
+    }
+    return built;
   }
 
   /** The reverse of {@link #parse}. */

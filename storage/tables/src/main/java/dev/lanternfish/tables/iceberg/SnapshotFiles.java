@@ -24,8 +24,9 @@ final class SnapshotFiles {
   private static final long CACHED_COLUMN_METRICS = 200_000;
 
   private final MetadataFiles metadata;
+
   /** The key has the schema too, whose types the partitions were read in. */
-private final Cache<String, List<FileScanTask>> byManifestList =
+  private final Cache<String, List<FileScanTask>> byManifestList =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_METRICS)
           .<String, List<FileScanTask>>weigher(
@@ -44,7 +45,8 @@ private final Cache<String, List<FileScanTask>> byManifestList =
     }
     List<FileScanTask> all =
         byManifestList.get(
-            table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation(), _ -> TableScanner.plan(metadata, table, Expressions.alwaysTrue()));
+            table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation(),
+            _ -> TableScanner.plan(metadata, table, Expressions.alwaysTrue()));
     Map<Integer, Evaluator> partitions = new HashMap<>();
     for (PartitionSpec spec : table.specs()) {
       partitions.put(

@@ -1,15 +1,12 @@
 package dev.lanternfish.tables.iceberg;
 
-import dev.lanternfish.core.type.SqlType;
-import org.apache.iceberg.mapping.MappedFields;
-import org.apache.iceberg.PartitionField;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
@@ -34,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
@@ -42,17 +40,16 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.parquet.io.ColumnIO;
-import org.jspecify.annotations.Nullable;
 
 /** Scans of Iceberg tables, ours or another engine's. Planning reads manifests and no data file. */
 public final class TableScanner implements Scanner {
@@ -94,7 +91,9 @@ public final class TableScanner implements Scanner {
     TableMetadata table = table(scan);
     Predicate<String> named = Pruning.files(scan);
     return snapshots
-        .matching(table, Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table)))
+        .matching(
+            table,
+            Pruning.of(scan, TableSchema.of(table), table.specs(), !TableSchema.isOurs(table)))
         .stream()
         .filter(task -> named.test(task.file().location()))
         .toList();
@@ -123,7 +122,7 @@ public final class TableScanner implements Scanner {
     }
     TableSchema schema = TableSchema.of(table(scan));
     boolean ours = TableSchema.isOurs(table(scan));
-SplitRanges ranges =
+    SplitRanges ranges =
         new SplitRanges(
             tasks.stream().map(FileScanTask::file).toList(),
             scan.columns().stream()
@@ -135,7 +134,7 @@ SplitRanges ranges =
       List<Split.DeleteFile> deletes =
           task.deletes().stream().map(TableScanner::deleteFile).toList();
       List<Integer> partitionFields = ours ? List.of() : partitionFields(task);
-// The ranges cover the whole file, so each row group is read once whatever the offsets say.
+      // The ranges cover the whole file, so each row group is read once whatever the offsets say.
       long start = 0;
       for (long end : ranges.ends(task.file())) {
         long rows =
@@ -151,7 +150,10 @@ SplitRanges ranges =
   private static List<Integer> partitionFields(FileScanTask task) {
     List<PartitionField> fields = task.spec().fields();
     return IntStream.range(0, fields.size())
-        .filter(i -> fields.get(i).transform().isIdentity() && task.file().partition().get(i, Object.class) != null)
+        .filter(
+            i ->
+                fields.get(i).transform().isIdentity()
+                    && task.file().partition().get(i, Object.class) != null)
         .mapToObj(i -> fields.get(i).sourceId())
         .toList();
   }
@@ -172,13 +174,18 @@ SplitRanges ranges =
     List<FileColumn> columns = locate(table, schema, split.file());
     List<BlockMetadata> rowGroups =
         RowGroupMetrics.matching(
-            parquet.rowGroups(split), schema.iceberg(), columns, Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
+            parquet.rowGroups(split),
+            schema.iceberg(),
+            columns,
+            Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table)));
     List<Channel> channels = Channel.of(scan, columns);
     for (FileColumn column : columns) {
       int id = column.field().fieldId();
       if (column.stored() == null
           && split.partitionFields().contains(id)
-          && (channels.contains(column) || split.deletes().stream().anyMatch(delete -> delete.equalityFields().contains(id)))) {
+          && (channels.contains(column)
+              || split.deletes().stream()
+                  .anyMatch(delete -> delete.equalityFields().contains(id)))) {
         throw notInFile(column.field());
       }
     }
@@ -215,7 +222,9 @@ SplitRanges ranges =
 
   private List<FileColumn> locate(TableMetadata table, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
-    return IntStream.range(0, schema.columns().size()).mapToObj(i -> find(table, footer, schema.field(i), schema.type(i))).toList();
+    return IntStream.range(0, schema.columns().size())
+        .mapToObj(i -> find(table, footer, schema.field(i), schema.type(i)))
+        .toList();
   }
 
   /** A column that equality deletes name, which may have been dropped since. */
@@ -229,15 +238,17 @@ SplitRanges ranges =
     return find(table, parquet.footer(file), field, TableSchema.column(table, field).type());
   }
 
-  private static FileColumn find(TableMetadata table, Footer footer, NestedField field, SqlType type) {
+  private static FileColumn find(
+      TableMetadata table, Footer footer, NestedField field, SqlType type) {
     FileColumn column =
         footer.hasFieldIds()
             ? new FileColumn(field, type, footer.byId(field.fieldId()), null)
             : FileColumn.mapped(field, type, footer, mapping(table));
 
-// A file with ids that lacks a column is older than it. An imported one may leave it to its
+    // A file with ids that lacks a column is older than it. An imported one may leave it to its
     // folder.
-    if (column.stored() == null && (field.initialDefault() != null
+    if (column.stored() == null
+        && (field.initialDefault() != null
             || (!footer.hasFieldIds() && isIdentityPartition(table, field)))) {
       throw notInFile(field);
     }
@@ -251,7 +262,7 @@ SplitRanges ranges =
             + "\" from an Iceberg default or partition value rather than from the data file");
   }
 
-/** Files that were imported into a table have names only. */
+  /** Files that were imported into a table have names only. */
   private static MappedFields mapping(TableMetadata table) {
     String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping == null) {
@@ -261,7 +272,7 @@ SplitRanges ranges =
     return NameMappingParser.fromJson(mapping).asMappedFields();
   }
 
-private static boolean isIdentityPartition(TableMetadata table, NestedField field) {
+  private static boolean isIdentityPartition(TableMetadata table, NestedField field) {
     return table.specs().stream()
         .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId()));
   }

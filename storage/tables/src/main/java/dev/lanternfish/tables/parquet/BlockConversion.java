@@ -1,10 +1,10 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
-import com.google.common.base.Utf8;
 import static io.trino.spi.type.VarbinaryType.VARBINARY;
 
+import com.google.common.base.Utf8;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.vector.Blocks;
 import dev.lanternfish.expr.vector.DecimalVector;
@@ -83,7 +83,7 @@ interface BlockConversion {
   }
 
   /** Refuses what is not UTF-8. Text cannot hold a zero, so each becomes U+FFFD. */
- static BlockConversion foreignText() {
+  static BlockConversion foreignText() {
     BlockConversion replacing =
         eachSlice(text -> Slices.utf8Slice(text.toStringUtf8().replace('\0', '\uFFFD')));
     return new BlockConversion() {
@@ -114,7 +114,7 @@ interface BlockConversion {
     }
   }
 
-/** Doubles to floats in one loop, since an embedding has thousands. */
+  /** Doubles to floats in one loop, since an embedding has thousands. */
   static Block narrowReals(Block block) {
     long[] doubles = Vector.of(SqlType.REAL, block).longs();
     int[] floats = new int[block.getPositionCount()];

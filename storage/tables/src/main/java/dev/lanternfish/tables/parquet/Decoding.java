@@ -25,13 +25,10 @@ import io.trino.spi.type.TimeType;
 import io.trino.spi.type.TimestampType;
 import io.trino.spi.type.Type;
 import java.math.BigDecimal;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import org.apache.iceberg.types.TypeUtil;
-import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.GroupColumnIO;
@@ -74,12 +71,7 @@ record Decoding(SqlType type, Type read, BlockConversion conversion, boolean com
   static Optional<Decoding> of(ColumnIO stored, FileColumn column, Origin origin) {
     SqlType wanted = column.type();
     if (wanted.kind() == Kind.JSONB && !stored.getType().isPrimitive()) {
-      return NestedJson.decoding(
-          stored,
-          origin,
-          column.field(),
-
-column.mapping());
+      return NestedJson.decoding(stored, origin, column.field(), column.mapping());
     }
     return wanted.kind() == Kind.ARRAY
         ? element(stored, origin)
@@ -97,7 +89,8 @@ column.mapping());
 
   private Decoding writtenBy(Origin origin, boolean int96) {
     return switch (type.kind()) {
-      case TEXT, JSON -> origin.foreign() ? then(type, BlockConversion.foreignText(), comparableBounds) : this;
+      case TEXT, JSON ->
+          origin.foreign() ? then(type, BlockConversion.foreignText(), comparableBounds) : this;
       case DATE -> origin.julian() ? eachLong(type, Origin::gregorianDay) : this;
       case TIMESTAMP, TIMESTAMPTZ -> {
         SqlType meant = int96 && origin.spark() ? SqlType.TIMESTAMPTZ : type;

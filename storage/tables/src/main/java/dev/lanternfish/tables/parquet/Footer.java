@@ -1,12 +1,10 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.core.type.Kind;
 import com.google.common.base.Splitter;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.metadata.BlockMetadata;
@@ -14,6 +12,8 @@ import io.trino.parquet.metadata.ParquetMetadata;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.MessageColumnIO;
@@ -27,9 +27,11 @@ public record Footer(
     List<BlockMetadata> rowGroups,
     Optional<String> createdBy,
     Optional<Checksums> checksums,
-    Origin origin, Set<Integer> intervals) {
-/** A note in our footers: the positions of the columns whose bytes are intervals. */
-static final String INTERVALS = "lanternfish.intervals";
+    Origin origin,
+    Set<Integer> intervals) {
+  /** A note in our footers: the positions of the columns whose bytes are intervals. */
+  static final String INTERVALS = "lanternfish.intervals";
+
   static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
     MessageType schema = metadata.getFileMetaData().getSchema();
     return new Footer(
@@ -39,7 +41,14 @@ static final String INTERVALS = "lanternfish.intervals";
         Optional.ofNullable(metadata.getFileMetaData().getCreatedBy()),
         checksums,
         checksums.isPresent() ? Origin.OURS : Origin.of(metadata),
-        Splitter.on(',').omitEmptyStrings().splitToStream(checksums.isPresent() ? metadata.getFileMetaData().getKeyValueMetaData().getOrDefault(INTERVALS, "") : "").map(Integer::valueOf).collect(Collectors.toSet()));
+        Splitter.on(',')
+            .omitEmptyStrings()
+            .splitToStream(
+                checksums.isPresent()
+                    ? metadata.getFileMetaData().getKeyValueMetaData().getOrDefault(INTERVALS, "")
+                    : "")
+            .map(Integer::valueOf)
+            .collect(Collectors.toSet()));
   }
 
   /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */
@@ -50,14 +59,15 @@ static final String INTERVALS = "lanternfish.intervals";
   }
 
   private SqlType type(int position) {
-    SqlType type = Decoding.of(columns.getChild(position), origin).map(Decoding::type).orElse(SqlType.JSONB);
+    SqlType type =
+        Decoding.of(columns.getChild(position), origin).map(Decoding::type).orElse(SqlType.JSONB);
     if (!intervals.contains(position)) {
       return type;
     }
     return type.kind() == Kind.ARRAY ? SqlType.arrayOf(SqlType.INTERVAL) : SqlType.INTERVAL;
   }
 
-/** Whether a column is known to hold nothing but NULLs, so that its type says nothing. */
+  /** Whether a column is known to hold nothing but NULLs, so that its type says nothing. */
   public boolean isAllNull(ColumnIO column) {
     return origin.untyped().contains(column.getName())
         || (column.getType().isPrimitive()

@@ -1,11 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
 import dev.lanternfish.core.SqlException;
-import java.util.stream.Stream;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.MappedFields;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.value.JsonText;
@@ -24,11 +19,14 @@ import io.trino.spi.type.TypeOperators;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.io.ColumnIO;
 import org.apache.parquet.io.GroupColumnIO;
@@ -36,6 +34,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.Type.Repetition;
+import org.jspecify.annotations.Nullable;
 
 /** Reads structs and maps as jsonb objects, and the lists around them as jsonb arrays. */
 final class NestedJson {
@@ -65,7 +64,8 @@ final class NestedJson {
    */
   static Optional<Decoding> decoding(
       ColumnIO column, Origin origin, @Nullable NestedField field, @Nullable MappedFields names) {
-    return new NestedJson(origin, field, names).part(column)
+    return new NestedJson(origin, field, names)
+        .part(column)
         .map(
             part ->
                 new Decoding(
@@ -94,28 +94,37 @@ final class NestedJson {
     return switch (group.getType().getLogicalTypeAnnotation()) {
       case null -> struct(group);
       case ListLogicalTypeAnnotation _ ->
-          below("element").single(ParquetTypeUtils.getArrayElementColumn(group.getChild(0))).map(NestedJson::list);
+          below("element")
+              .single(ParquetTypeUtils.getArrayElementColumn(group.getChild(0)))
+              .map(NestedJson::list);
       case MapLogicalTypeAnnotation _, MapKeyValueTypeAnnotation _ -> {
         GroupColumnIO entry =
-            group.getChildrenCount() == 1 && group.getChild(0) instanceof GroupColumnIO pair ? pair : group;
+            group.getChildrenCount() == 1 && group.getChild(0) instanceof GroupColumnIO pair
+                ? pair
+                : group;
         yield entry.getChildrenCount() != 2
             ? Optional.empty()
-            : below("key").part(entry.getChild(0))
-                .flatMap(key -> below("value").part(entry.getChild(1)).map(value -> map(key, value)));
+            : below("key")
+                .part(entry.getChild(0))
+                .flatMap(
+                    key -> below("value").part(entry.getChild(1)).map(value -> map(key, value)));
       }
 
-default -> Optional.empty();
+      default -> Optional.empty();
     };
   }
 
   /** The table's fields at this level, or none for a file that is read by itself. */
   private List<NestedField> tableFields() {
-    return expected != null && expected.type().isNestedType() ? expected.type().asNestedType().fields() : List.of();
+    return expected != null && expected.type().isNestedType()
+        ? expected.type().asNestedType().fields()
+        : List.of();
   }
 
   /** A list's element, or a map's key or value. */
   private NestedJson below(String name) {
-    return below(tableFields().stream().filter(field -> field.name().equals(name)).findFirst().orElse(null));
+    return below(
+        tableFields().stream().filter(field -> field.name().equals(name)).findFirst().orElse(null));
   }
 
   private NestedJson below(@Nullable NestedField field) {
@@ -123,7 +132,7 @@ default -> Optional.empty();
     return new NestedJson(origin, field, mapped == null ? null : mapped.nestedMapping());
   }
 
-private static Part scalar(Decoding decoding) {
+  private static Part scalar(Decoding decoding) {
     return new Part(
         decoding.read(),
         block -> {
@@ -177,19 +186,22 @@ private static Part scalar(Decoding decoding) {
     List<RowType.Field> fields = new ArrayList<>();
     List<Part> parts = new ArrayList<>();
     List<Optional<String>> keys = new ArrayList<>();
-List<NestedField> added = new ArrayList<>(tableFields());
+    List<NestedField> added = new ArrayList<>(tableFields());
     for (int i = 0; i < group.getChildrenCount(); i++) {
       ColumnIO child = group.getChild(i);
       Optional<NestedField> field = inTable(child);
-field.ifPresent(added::remove);
-Optional<Part> part = below(field.orElse(null)).part(child);
+      field.ifPresent(added::remove);
+      Optional<Part> part = below(field.orElse(null)).part(child);
       // Trino finds a field by its name in lower case.
       if (part.isEmpty() || group.getChild(child.getName()) != child) {
         return Optional.empty();
       }
       fields.add(RowType.field(child.getName(), part.get().read));
       parts.add(part.get());
-      Optional<String> key = tableFields().isEmpty() ? Optional.of(origin.writtenName(child)) : field.map(NestedField::name);
+      Optional<String> key =
+          tableFields().isEmpty()
+              ? Optional.of(origin.writtenName(child))
+              : field.map(NestedField::name);
       keys.add(key.map(JsonText::quote));
     }
     List<String> nulls = added.stream().map(NestedJson::asNull).toList();
@@ -204,9 +216,15 @@ Optional<Part> part = below(field.orElse(null)).part(child);
                       .toList();
               return position ->
                   Texts.join(
-                      Stream.concat(IntStream.range(0, parts.size()) .filter(i -> keys.get(i).isPresent())
-                          .mapToObj(
-                              i -> keys.get(i).orElseThrow() + ":" + values.get(i).apply(position)), nulls.stream()),
+                      Stream.concat(
+                          IntStream.range(0, parts.size())
+                              .filter(i -> keys.get(i).isPresent())
+                              .mapToObj(
+                                  i ->
+                                      keys.get(i).orElseThrow()
+                                          + ":"
+                                          + values.get(i).apply(position)),
+                          nulls.stream()),
                       ",",
                       "{",
                       "}");
@@ -231,7 +249,10 @@ Optional<Part> part = below(field.orElse(null)).part(child);
   /** A field that the table has gained since the file was written. */
   private static String asNull(NestedField added) {
     if (added.initialDefault() != null) {
-      throw SqlException.unsupported("reading field \"" + added.name() + "\" from an Iceberg default rather than from the data file");
+      throw SqlException.unsupported(
+          "reading field \""
+              + added.name()
+              + "\" from an Iceberg default rather than from the data file");
     }
     return JsonText.quote(added.name()) + ":null";
   }

@@ -1,9 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.parquet.io.ColumnIO;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.MappedFields;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.expr.value.Times;
@@ -22,7 +18,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.stream.Stream;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.io.ColumnIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a file's writer says that Trino's view of the schema leaves out.
@@ -97,7 +97,8 @@ public record Origin(
     String name = writtenName(field);
     return Stream.concat(
             names.fields().stream().filter(mapped -> mapped.names().contains(name)),
-            names.fields().stream().filter(mapped -> mapped.names().stream().anyMatch(name::equalsIgnoreCase)))
+            names.fields().stream()
+                .filter(mapped -> mapped.names().stream().anyMatch(name::equalsIgnoreCase)))
         .findFirst()
         .orElse(null);
   }

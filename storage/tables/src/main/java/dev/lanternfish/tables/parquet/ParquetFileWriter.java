@@ -1,12 +1,11 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.core.type.Kind;
-import com.google.common.base.Joiner;
-import org.apache.parquet.format.KeyValue;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class ParquetFileWriter implements AutoCloseable {
   private final FileLayout layout;
   private final List<RowGroupEncoder.Column> columns = new ArrayList<>();
   private final List<Integer> intervals = new ArrayList<>();
-private @Nullable RowGroupEncoder rowGroup;
+  private @Nullable RowGroupEncoder rowGroup;
 
   /** Writes a file on a local disk, making its directory if need be. */
   public static ParquetFileWriter create(Path file, List<Column> columns) {
@@ -131,7 +131,8 @@ private @Nullable RowGroupEncoder rowGroup;
       endRowGroup();
       FileMetaData footer = RowGroupEncoder.emptyFooter(columns);
       if (!intervals.isEmpty()) {
-        footer.addToKey_value_metadata(new KeyValue(Footer.INTERVALS).setValue(Joiner.on(',').join(intervals)));
+        footer.addToKey_value_metadata(
+            new KeyValue(Footer.INTERVALS).setValue(Joiner.on(',').join(intervals)));
       }
       layout.finish(footer);
       return Footer.of(

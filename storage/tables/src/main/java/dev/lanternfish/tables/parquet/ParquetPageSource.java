@@ -122,7 +122,7 @@ final class ParquetPageSource implements PageSource {
       return constant(column.type(), null);
     }
     footer.requireUnique(stored.getName(), file.uri());
-Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
+    Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
     if (decoding == null) {
       if (footer.isAllNull(stored)) {
         return constant(column.type(), null);
@@ -157,7 +157,8 @@ Decoding decoding = Decoding.of(stored, column, footer.origin()).orElse(null);
     return "column \"" + column.field().name() + "\" of \"" + file.uri() + "\"";
   }
 
-  private SqlException unreadable(FileColumn column, ColumnIO stored) { String name = name(column);
+  private SqlException unreadable(FileColumn column, ColumnIO stored) {
+    String name = name(column);
     return Decoding.of(stored, footer.origin())
         .map(
             own ->

@@ -31,7 +31,7 @@ import org.apache.iceberg.types.Types;
 public final class Pruning {
   private static final Expression ANY = Expressions.alwaysTrue();
   private static final int LONGEST_FOREIGN_BOUND = 64;
-private static final long DAY = TimeUnit.DAYS.toMicros(1);
+  private static final long DAY = TimeUnit.DAYS.toMicros(1);
   private static final long WIDEST_ZONE_OFFSET = TimeUnit.HOURS.toMicros(18);
   private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
   private static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR, Kind.CHAR, Kind.NAME);
@@ -61,12 +61,13 @@ private static final long DAY = TimeUnit.DAYS.toMicros(1);
    * @param specs those of a table whose files are also ruled out by their partitions
    * @param foreign whether another program may have written the files
    */
-  public static Expression of(Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
+  public static Expression of(
+      Scan scan, TableSchema schema, List<PartitionSpec> specs, boolean foreign) {
     Expr filter = scan.filter();
     return filter == null ? ANY : new Pruning(scan, schema, specs, foreign).convert(filter);
   }
 
-/** Whether the filter names the files to read, as that of a rewrite does. */
+  /** Whether the filter names the files to read, as that of a rewrite does. */
   public static boolean namesFiles(Scan scan) {
     return !files(scan).test("");
   }
@@ -181,7 +182,10 @@ private static final long DAY = TimeUnit.DAYS.toMicros(1);
     List<Expression> cases = Lists.newArrayList(comparisons.of(operation, name, text));
     for (int end = 0; above && end < text.length(); end = text.offsetByCodePoints(end, 1)) {
       String start = text.substring(0, end);
-      cases.add(Expressions.and(comparisons.of(Operation.GT, name, start), comparisons.of(Operation.LT, name, start + '\1')));
+      cases.add(
+          Expressions.and(
+              comparisons.of(Operation.GT, name, start),
+              comparisons.of(Operation.LT, name, start + '\1')));
     }
     return combine(cases, Expressions::or);
   }

@@ -1,11 +1,11 @@
 package dev.lanternfish.tables.text;
 
-import dev.lanternfish.tables.workbook.SheetAsCsv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Iterators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.workbook.SheetAsCsv;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;

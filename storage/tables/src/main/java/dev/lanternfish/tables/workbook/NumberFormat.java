@@ -44,7 +44,29 @@ record NumberFormat(Kind kind, int digits) {
   static NumberFormat builtIn(int id) {
     Kind kind =
         switch (id) {
-          case 14, 15, 16, 17, 27, 28, 29, 30, 31, 36, 50, 51, 52, 53, 54, 57, 58, 71, 72, 73, 74, 81 -> Kind.DATE;
+          case 14,
+              15,
+              16,
+              17,
+              27,
+              28,
+              29,
+              30,
+              31,
+              36,
+              50,
+              51,
+              52,
+              53,
+              54,
+              57,
+              58,
+              71,
+              72,
+              73,
+              74,
+              81 ->
+              Kind.DATE;
           case 22, 77 -> Kind.DATE_AND_TIME;
           case 18, 19, 20, 21, 32, 33, 45, 46, 47, 75, 76, 78, 79, 80 -> Kind.TIME;
           case 34, 35, 55, 56 -> Kind.DATE_OR_TIME;
@@ -57,7 +79,9 @@ record NumberFormat(Kind kind, int digits) {
     String format = NOT_PLACEHOLDERS.matcher(code.toLowerCase(Locale.ROOT)).replaceAll("");
     boolean time = CharMatcher.anyOf("hs[").matchesAnyOf(format);
     boolean date = CharMatcher.anyOf(time ? "yd" : "ymd").matchesAnyOf(format);
-    if ((!date && !time) || CharMatcher.anyOf("0#?").matchesAnyOf(format) || format.contains("general")) {
+    if ((!date && !time)
+        || CharMatcher.anyOf("0#?").matchesAnyOf(format)
+        || format.contains("general")) {
       return new NumberFormat(Kind.NUMBER, format.matches("0{1,255}") ? format.length() : 0);
     }
     return new NumberFormat(!date ? Kind.TIME : time ? Kind.DATE_AND_TIME : Kind.DATE, 0);
@@ -95,6 +119,12 @@ record NumberFormat(Kind kind, int digits) {
       return DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(since));
     }
     Duration length = since.abs().plusMillis(500);
-    return String.format(Locale.ROOT, "%s%d:%02d:%02d", since.isNegative() ? "-" : "", length.toHours(), length.toMinutesPart(), length.toSecondsPart());
+    return String.format(
+        Locale.ROOT,
+        "%s%d:%02d:%02d",
+        since.isNegative() ? "-" : "",
+        length.toHours(),
+        length.toMinutesPart(),
+        length.toSecondsPart());
   }
 }

@@ -47,7 +47,9 @@ final class Rows implements AutoCloseable {
   @Nullable Row next() throws XMLStreamException {
     while (xml.next()) {
       if (xml.is("row")) {
-        number = Objects.checkIndex(Integer.parseInt(xml.attribute("r", String.valueOf(number + 1))), MAX_ROWS);
+        number =
+            Objects.checkIndex(
+                Integer.parseInt(xml.attribute("r", String.valueOf(number + 1))), MAX_ROWS);
         return new Row(number, cells());
       }
     }
@@ -60,7 +62,8 @@ final class Rows implements AutoCloseable {
     for (int column = -1; xml.nextIn("row"); ) {
       if (xml.is("c")) {
         String reference = xml.attribute("r", "");
-        column = Objects.checkIndex(reference.isEmpty() ? column + 1 : column(reference), MAX_COLUMNS);
+        column =
+            Objects.checkIndex(reference.isEmpty() ? column + 1 : column(reference), MAX_COLUMNS);
         while (cells.size() <= column) {
           cells.add(Cell.EMPTY);
         }
@@ -74,7 +77,11 @@ final class Rows implements AutoCloseable {
   }
 
   private static int column(String reference) {
-    return reference.chars().takeWhile(Character::isLetter).reduce(0, (before, letter) -> before * LETTERS + letter - 'A' + 1) - 1;
+    return reference
+            .chars()
+            .takeWhile(Character::isLetter)
+            .reduce(0, (before, letter) -> before * LETTERS + letter - 'A' + 1)
+        - 1;
   }
 
   private Cell cell() throws XMLStreamException {

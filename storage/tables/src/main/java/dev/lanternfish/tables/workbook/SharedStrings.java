@@ -43,7 +43,8 @@ final class SharedStrings implements AutoCloseable {
 
   String get(int number) {
     Block block = byFirst.floorEntry(Objects.checkIndex(number, count)).getValue();
-    ByteBuffer texts = ByteBuffer.wrap(file.read(block.offset, block.bytes)).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer texts =
+        ByteBuffer.wrap(file.read(block.offset, block.bytes)).order(ByteOrder.LITTLE_ENDIAN);
     int at = 0;
     for (int i = block.first; i < number; i++) {
       at += Integer.BYTES + texts.getInt(at);

@@ -52,7 +52,8 @@ public final class SheetAsCsv extends InputStream {
     }
   }
 
-  private SheetAsCsv(Workbook workbook, Sheet sheet, TextOptions options) throws IOException, XMLStreamException {
+  private SheetAsCsv(Workbook workbook, Sheet sheet, TextOptions options)
+      throws IOException, XMLStreamException {
     this.workbook = workbook;
     delimiter = options.character("delimiter", ',');
     nullText = options.text("null", "");
@@ -71,7 +72,8 @@ public final class SheetAsCsv extends InputStream {
     rows = new Rows(workbook, sheet);
   }
 
-  private static Sheet choose(Workbook workbook, TextOptions options) throws IOException, XMLStreamException {
+  private static Sheet choose(Workbook workbook, TextOptions options)
+      throws IOException, XMLStreamException {
     List<Sheet> filled = new ArrayList<>();
     for (Sheet sheet : workbook.sheets()) {
       if (options.has("sheet")
@@ -89,7 +91,8 @@ public final class SheetAsCsv extends InputStream {
     return filled.getFirst();
   }
 
-  private static boolean hasRows(Workbook workbook, Sheet sheet) throws IOException, XMLStreamException {
+  private static boolean hasRows(Workbook workbook, Sheet sheet)
+      throws IOException, XMLStreamException {
     try (Rows rows = new Rows(workbook, sheet)) {
       return rows.next() != null;
     }
@@ -119,13 +122,15 @@ public final class SheetAsCsv extends InputStream {
 
   private String line(Row row) {
     // Blank lines keep the rows' numbers.
-    StringBuilder text = new StringBuilder(LINE_END.repeat(Math.max(0, row.number() - written - 1)));
+    StringBuilder text =
+        new StringBuilder(LINE_END.repeat(Math.max(0, row.number() - written - 1)));
     written = row.number();
     int start = text.length();
     List<Cell> cells = row.cells();
     if (cells.stream().anyMatch(cell -> !cell.value().isEmpty()) || nullText.isEmpty()) {
       for (int column = 0; column < width; column++) {
-        text.append(column == 0 ? "" : delimiter).append(field(column < cells.size() ? cells.get(column) : Cell.EMPTY));
+        text.append(column == 0 ? "" : delimiter)
+            .append(field(column < cells.size() ? cells.get(column) : Cell.EMPTY));
         Xml.requireShort(text.length() - start);
       }
     }
@@ -144,7 +149,9 @@ public final class SheetAsCsv extends InputStream {
     if (cell.isNumber()) {
       NumberFormat format = workbook.format(cell.style());
       String shown = format.show(cell.value().strip(), workbook.countsFrom1904());
-      return decimalComma && format.kind() == NumberFormat.Kind.NUMBER ? shown.replace('.', ',') : shown;
+      return decimalComma && format.kind() == NumberFormat.Kind.NUMBER
+          ? shown.replace('.', ',')
+          : shown;
     }
     return switch (cell.type()) {
       case "s" -> workbook.sharedString(cell.value());
@@ -154,7 +161,9 @@ public final class SheetAsCsv extends InputStream {
   }
 
   private static SqlException failure(Exception e) {
-    return e instanceof SqlException own ? own : new SqlException(
+    return e instanceof SqlException own
+        ? own
+        : new SqlException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "the input is an Office file, but not a readable Excel workbook",
             e);

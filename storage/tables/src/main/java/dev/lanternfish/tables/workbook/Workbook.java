@@ -4,26 +4,25 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.TextOptions;
-import java.util.Objects;
-import com.google.common.collect.Streams;
-import org.apache.commons.io.FilenameUtils;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.io.FilenameUtils;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,8 @@ final class Workbook implements AutoCloseable {
 
   static void requireSmall(long bytes) {
     if (bytes > MAX_BYTES) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a workbook, and its texts, may each have at most 2 GB");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a workbook, and its texts, may each have at most 2 GB");
     }
   }
 
@@ -95,7 +95,10 @@ final class Workbook implements AutoCloseable {
   Xml open(String part) throws IOException, XMLStreamException {
     ZipFile zip = Objects.requireNonNull(parts);
     ZipArchiveEntry entry =
-        Streams.stream(zip.getEntries().asIterator()).filter(found -> found.getName().equalsIgnoreCase(part)).findFirst().orElseThrow();
+        Streams.stream(zip.getEntries().asIterator())
+            .filter(found -> found.getName().equalsIgnoreCase(part))
+            .findFirst()
+            .orElseThrow();
     return new Xml(zip.getInputStream(entry));
   }
 
@@ -107,8 +110,14 @@ final class Workbook implements AutoCloseable {
       while (xml.next()) {
         if (xml.is("Relationship")) {
           String target = held(xml.attribute("Target", ""));
-          String name = FilenameUtils.normalize(target.startsWith("/") ? target.substring(1) : folder + target, true);
-          links.add(new Link(held(xml.attribute("Id", "")), held(xml.attribute("Type", "")), String.valueOf(name)));
+          String name =
+              FilenameUtils.normalize(
+                  target.startsWith("/") ? target.substring(1) : folder + target, true);
+          links.add(
+              new Link(
+                  held(xml.attribute("Id", "")),
+                  held(xml.attribute("Type", "")),
+                  String.valueOf(name)));
         }
       }
     }
@@ -116,7 +125,10 @@ final class Workbook implements AutoCloseable {
   }
 
   private static Optional<String> part(List<Link> links, String type) {
-    return links.stream().filter(link -> link.type.endsWith("/" + type)).map(Link::part).findFirst();
+    return links.stream()
+        .filter(link -> link.type.endsWith("/" + type))
+        .map(Link::part)
+        .findFirst();
   }
 
   private void readSheets(String main, List<Link> links) throws IOException, XMLStreamException {
@@ -127,7 +139,11 @@ final class Workbook implements AutoCloseable {
         if (xml.is("workbookPr")) {
           from1904 |= xml.attribute("date1904", "").matches("1|true");
         } else if (xml.is("sheet") && byId.get(xml.attribute("id", "")) instanceof String part) {
-          sheets.add(new Sheet(held(xml.attribute("name", "")), xml.attribute("state", "visible").equals("visible"), part));
+          sheets.add(
+              new Sheet(
+                  held(xml.attribute("name", "")),
+                  xml.attribute("state", "visible").equals("visible"),
+                  part));
         }
       }
     }

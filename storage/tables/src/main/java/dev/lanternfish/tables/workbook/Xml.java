@@ -47,7 +47,9 @@ final class Xml implements AutoCloseable {
     if (characters > CsvLines.MAX_LINE_CHARACTERS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a workbook's row, or its list of sheets or formats, may have at most " + CsvLines.MAX_LINE_CHARACTERS + " characters");
+          "a workbook's row, or its list of sheets or formats, may have at most "
+              + CsvLines.MAX_LINE_CHARACTERS
+              + " characters");
     }
   }
 
@@ -109,7 +111,13 @@ final class Xml implements AutoCloseable {
     if (!text.contains("_x")) {
       return text;
     }
-    String plain = ESCAPE.matcher(text).replaceAll(code -> Matcher.quoteReplacement(String.valueOf((char) Integer.parseInt(code.group(1), 16))));
+    String plain =
+        ESCAPE
+            .matcher(text)
+            .replaceAll(
+                code ->
+                    Matcher.quoteReplacement(
+                        String.valueOf((char) Integer.parseInt(code.group(1), 16))));
     return UNSTORABLE.matcher(plain).replaceAll("\uFFFD");
   }
 

@@ -10,6 +10,11 @@ import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.engine.catalog.Bootstrap;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Catalogs;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -147,6 +152,7 @@ class ClusterCommandTest {
     String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
     Path store = scratch.dir().resolve("elsewhere");
     assertThat(cluster("up", "--workers=1", port, "--store=" + store)).isZero();
+    assertThat(scratch.dir().resolve("env")).content().contains("PGPASSWORD");
     assertThat(cluster("down")).isZero();
     Files.delete(scratch.dir().resolve("env"));
 
@@ -155,6 +161,22 @@ class ClusterCommandTest {
     assertThat(scratch.cluster().shape().orElseThrow().store().location())
         .isEqualTo(store.toString());
     assertThat(scratch.dir().resolve("store")).doesNotExist();
+  }
+
+  @Test
+  void aStoreThatHasItsOwnPasswordIsNotGivenAnother() throws Exception {
+    String port = "--port=" + ClusterShape.onFreePorts(scratch.dir(), 1, 1).port();
+    ObjectStore store = new DirectoryStore(scratch.dir().resolve("store"));
+    Catalogs.init(store);
+    Bootstrap.ensure(new Catalog(store), "from the backup");
+
+    assertThat(cluster("up", "--workers=1", port)).isZero();
+
+    assertThat(scratch.dir().resolve("env"))
+        .content()
+        .contains("PGPORT")
+        .doesNotContain("PGPASSWORD");
+    assertThat(printed.toString()).contains("reset-admin-password");
   }
 
   @Test
