@@ -88,6 +88,7 @@ WITH w AS (SELECT DISTINCT v::int AS n FROM attr) SELECT CASE WHEN id > 5 THEN (
 SELECT CASE WHEN id > 5 THEN EXISTS (SELECT FROM attr b WHERE b.v::int = a.id) END FROM attr a
 SELECT low, (SELECT count(CASE WHEN id > low + 5 THEN id IN (SELECT v::int FROM attr) END) FROM attr) FROM tiers
 SELECT (SELECT max(v::int) FROM attr) FROM attr WHERE id > 5
+SELECT low FROM tiers WHERE name < 'c' AND low + 1 IN (SELECT v::int FROM attr WHERE kind = 'num')
 -- Joins on alternatives.
 SELECT count(*), sum(a.id), sum(b.id) FROM sales a JOIN sales b ON a.id = b.id + 1 OR a.note = b.note OR a.id = nullif(b.id, 7) WHERE a.id < 1000 AND b.id < 2000
 SELECT count(*), count(dst), sum(id) FROM sales LEFT JOIN edges ON id IN (src, nullif(dst, 3)) OR (id = 300 AND src < 2) WHERE id < 500

@@ -9,6 +9,7 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.keeper.Dealer;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,44 @@ class FrozenOwnersTest {
     world.time.runFor(8 * SECOND);
 
     assertThat(rate()).isBetween(19.5, 20.0);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a freeze of over ten minutes, 20, 1, 700",
+    "many frozen owners, 20, 6, 70",
+    "a limit under ten, 8, 1, 20"
+  })
+  @KnownBug("K27")
+  void noWindowIsOverAfterAnyFreeze(String kind, long limit, int owners, long seconds) {
+    start(new Quota(limit, NONE, NONE, NONE), 8);
+    long wake = world.time.now() + seconds * SECOND;
+    for (int frozen = 0; frozen < owners; frozen++) {
+      owners().getFirst().freezesAtWriteUntil = wake;
+      world.time.runFor(10 * SECOND);
+    }
+
+    world.time.runFor(wake + 5 * SECOND - world.time.now());
+
+    assertThat(busiest(SECOND)).as(kind).isLessThanOrEqualTo(limit);
+  }
+
+  @Test
+  @KnownBug("P7")
+  void aFrozenOwnersOpenRequestsStillTakeTheirSlots() {
+    start(new Quota(NONE, NONE, NONE, 10), 2);
+    world.gateway.answerAfter(60 * SECOND);
+    world.time.runFor(2 * SECOND);
+
+    owners().forEach(owner -> owner.node().pause(15 * SECOND));
+    world.time.runFor(14 * SECOND);
+
+    assertThat(
+            world.gateway.arrivals.stream()
+                .filter(each -> each.answeredAt() > world.time.now())
+                .count())
+        .as("open requests")
+        .isBetween(1L, 10L);
   }
 
   private void start(Quota quota, int workers) {

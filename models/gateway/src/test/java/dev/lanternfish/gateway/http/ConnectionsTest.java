@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -214,6 +216,43 @@ class ConnectionsTest extends ClientFixture {
     }
   }
 
+  /** The quota counts a request from its arrival, and TCP's acknowledgement is only the proxy's. */
+  @Test
+  @KnownBug("S12")
+  void aRequestThatAProxyHoldsHasNotArrived(@TempDir Path directory) throws Exception {
+    Semaphore passage = new Semaphore(1);
+    try (TlsFront front = new TlsFront(model.url(), "http/1.1");
+        RawServer proxy =
+            new RawServer(
+                socket -> {
+                  Socket behind =
+                      openTunnel(socket, front.url("localhost"), new CompletableFuture<>());
+                  byte[] bytes = new byte[1 << 16];
+                  for (int read;
+                      (read = socket.getInputStream().read(bytes)) > 0;
+                      passage.release()) {
+                    passage.acquire();
+                    behind.getOutputStream().write(bytes, 0, read);
+                  }
+                })) {
+      connect(
+          gateway(front.url("localhost"), List.of(), front.certificateFile(directory).toString()),
+          Map.of("HTTPS_PROXY", "http://" + proxy.url().getAuthority()));
+      assertThat(call("first").ending()).contains(Answers.to("first").text());
+      passage.acquire();
+
+      Call held = call("held");
+
+      await().until(passage::hasQueuedThreads);
+      await()
+          .during(Duration.ofMillis(500))
+          .atMost(Duration.ofSeconds(2))
+          .untilAsserted(() -> assertThat(held.arrivals).as("arrivals").hasValue(0));
+      passage.release();
+      assertThat(held.ending()).contains(Answers.to("held").text());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"*", "example", ".example", "'other, LLM.example:443'"})
   void noProxyNamesHostsAndDomains(String list) {
@@ -274,11 +313,17 @@ class ConnectionsTest extends ClientFixture {
 
   private static void tunnel(Socket client, URI to, CompletableFuture<String> asked)
       throws Exception {
+    TlsFront.copy(client, openTunnel(client, to, asked));
+  }
+
+  /** Passes on the replies, and returns the socket that takes the requests. */
+  private static Socket openTunnel(Socket client, URI to, CompletableFuture<String> asked)
+      throws Exception {
     asked.complete(RawServer.head(client.getInputStream()));
     Socket behind = new Socket(InetAddress.getLoopbackAddress(), to.getPort());
     client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
     Thread.startVirtualThread(() -> TlsFront.copy(behind, client));
-    TlsFront.copy(client, behind);
+    return behind;
   }
 
   private List<Call> sendAll(String name, int count) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.core.Effort;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.SourceOperator;
@@ -12,12 +13,15 @@ import dev.lanternfish.exec.TestTask;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.pipeline.Pipeline;
 import dev.lanternfish.exec.stream.PagesSource;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,13 +42,14 @@ class DriverPoolTest {
   }
 
   private static DriverGroup group(String statement, Pipeline pipeline) {
-    return new DriverGroup(
-        List.of(pipeline),
-        0,
-        new TaskContext(
-            TestTask.statement(statement, ModelSettings.DEFAULT),
-            new MemoryPool(0).account(statement, false),
-            Path.of("unused")));
+    return new DriverGroup(List.of(pipeline), 0, task(statement));
+  }
+
+  private static TaskContext task(String statement) {
+    return new TaskContext(
+        TestTask.statement(statement, ModelSettings.DEFAULT),
+        new MemoryPool(0).account(statement, false),
+        Path.of("unused"));
   }
 
   @Test
@@ -109,6 +114,20 @@ class DriverPoolTest {
       drivers.done().get(20, SECONDS);
       assertThat(rows).hasValue(3);
     }
+  }
+
+  /** A task that ends stops its drivers, and may go on to encode its report on the same thread. */
+  @Test
+  @KnownBug("J11")
+  void whatFollowsADriversEndIsNotStoppedWithIt() {
+    Pipeline empty = new Pipeline(1).then(_ -> new PagesSource(Collections.emptyIterator()));
+    Driver driver = new Driver(empty, 0, task("job"), new AtomicLongArray(0));
+    CompletableFuture<Void> report =
+        driver.done().thenRun(driver::stop).thenRun(() -> Effort.spend(1));
+
+    driver.run(System.nanoTime() + SECONDS.toNanos(60), () -> {});
+
+    report.join();
   }
 
   @Test

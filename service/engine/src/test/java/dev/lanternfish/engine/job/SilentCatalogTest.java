@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.engine.activity.Activity;
 import dev.lanternfish.engine.catalog.Bootstrap;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -73,6 +74,30 @@ class SilentCatalogTest {
         var jobs = session.run("SELECT name, waiting_for FROM system.jobs", 10);
         node.nextPlan().end.complete(null);
         assertThat(jobs.join().error()).isNull();
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("K13")
+  void aQueryIsCancelledWithoutTheCatalog() throws Exception {
+    try (var node = new ScriptedCoordinator("node", withHeldCatalog());
+        LocalSession victim = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test");
+        LocalSession admin = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      var running = victim.run("SELECT generate_series(1, 9)", 10);
+      String id = node.nextPlan().context.id();
+      admin.query("SET statement_timeout = 200");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        assertTimesOut(admin, "SELECT * FROM made_elsewhere");
+        await().atMost(PATIENCE).until(() -> node.catalog.silence().toSeconds() > 2);
+        admin.query("SET statement_timeout = '3s'");
+
+        admin.query("CANCEL QUERY '%s'".formatted(id));
+
+        assertThat(running.join().error()).hasMessageContaining("cancel");
       } finally {
         catalogAnswers.complete(null);
       }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -111,6 +112,20 @@ class CatalogTest {
     assertThat(count(catalog.snapshot())).isZero();
     assertThat(delayed).isNotEmpty().noneMatch(BooleanSupplier::getAsBoolean);
     assertThat(storedCount()).isZero();
+  }
+
+  @Test
+  @KnownBug("K28")
+  void anUnknownOutcomeIsSettledThoughItsWriterNeverReadsAgain() {
+    List<BooleanSupplier> delayed = new ArrayList<>();
+    faults.addAll(Collections.<Fault>nCopies(1_000, put -> delayed.add(put) && timeOut()));
+    assertCommitFails(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    faults.clear();
+    var seenByASuccessor = storedCount();
+
+    var _ = delayed.getFirst().getAsBoolean();
+
+    assertThat(storedCount()).isEqualTo(seenByASuccessor);
   }
 
   @Test

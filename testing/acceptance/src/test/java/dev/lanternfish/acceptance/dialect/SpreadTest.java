@@ -7,6 +7,7 @@ import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.dialect.Outcome.Scales;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.sql.Statement;
 import java.util.List;
@@ -75,6 +76,28 @@ class SpreadTest {
       both.ours("SET small_table_rows = " + smallTableRows);
       DialectTest.statements("spread/queries").forEach(sql -> both.compare(sql, Scales.COMPARED));
       both.assertNoDifference();
+    }
+  }
+
+  @Test
+  void anInSubqueryThatNoSpreadRowReachesRaisesNoError() throws Exception {
+    assertUnreachedSubqueryRaisesNoError(0);
+  }
+
+  @Test
+  @KnownBug("F14")
+  void anInSubqueryThatNoRowOfASmallTableReachesRaisesNoError() throws Exception {
+    assertUnreachedSubqueryRaisesNoError(10_000);
+  }
+
+  private static void assertUnreachedSubqueryRaisesNoError(int smallTableRows) throws Exception {
+    try (SideBySide both = connect("public")) {
+      both.ours("SET small_table_rows = " + smallTableRows);
+      Outcome outcome =
+          both.ours(
+              "SELECT low FROM tiers WHERE name = 'tin' AND low IN (SELECT v::int FROM attr)");
+      assertThat(outcome.message()).isEmpty();
+      assertThat(outcome.rows()).isEmpty();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -57,9 +58,17 @@ class RandomCallsTest {
         .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> checkAlone(seed)));
   }
 
+  /** In these, answers leave one side of a join without rows, so the other need never start. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_326, 10_404, 10_926})
+  @KnownBug(value = "K31", intermittent = true)
+  void aJoinWithAnEmptySideAsksNothingAboutTheOther(int seed) throws SQLException {
+    checkAlone(seed);
+  }
+
   /**
    * In these, answers leave one side of a join without rows, and PostgreSQL then never starts the
-   * other. Here the two run at once, so the other side's answers have been bought by then.
+   * other. Here the two run at once, which must cost no more than it does today.
    */
   @ParameterizedTest
   @ValueSource(ints = {10_326, 10_404, 10_926})

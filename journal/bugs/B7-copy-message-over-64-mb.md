@@ -1,0 +1,11 @@
+# B7. `adbc_ingest` fails for any Arrow batch over 64 MB, with an error that hides why
+Status: open
+Found by: an independent tester (a model), on real drivers
+Test: `MessageOrderTest.copyTakesAllItsRowsInOneMessage`
+
+**How it showed.** A table of 80 MB failed to load, with an error about a closed connection. One of 50 MB loaded.
+
+**Cause.** The driver sends a batch as one CopyData message. pgwire's `Inbox` applies its limit on messages to it, and closes before the refusal can
+be read.
+
+**A fix would** read a long CopyData in pieces, since its bounds mean nothing. None has been tried.

@@ -1,0 +1,10 @@
+# F9. Groups that a plain filter excludes are asked about, if the join's other side has a model predicate
+Status: open
+Found by: an independent tester (a model), while reproducing a reviewer's suspicions
+Test: `MovedCallsTest.groupsThatAPlainFilterExcludesAreNotAskedAbout`
+
+**How it showed.** A plain filter left 1 team of 50, yet all 500 notes were sent, because an `ai_filter` stood beside that filter.
+
+**Cause.** `SkipUnjoinedGroups.reduce` gives up if the other side has any call.
+
+**A fix would** restrict the groups by the other side without its model predicates. None has been tried.

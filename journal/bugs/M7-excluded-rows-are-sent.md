@@ -1,0 +1,11 @@
+# M7. Rows that a plain join or IN excludes are sent to the model
+Status: open
+Found by: an independent tester (a model), on where calls are placed
+Test: `MovedCallsTest.aSubqueryAsksOnlyAboutRowsThatAPlainJoinKeeps`
+
+**How it showed.** A view had an `EXISTS` with a call in its select list, and was joined to a table of allowed ids. The other rows' texts reached the
+gateway too. So did they from such a subquery in a left join's `ON`.
+
+**Cause.** The calls stay in the mark join that the subquery becomes. `RaiseCostlyExists` lifts only semi and anti joins above cheap ones.
+
+**A fix would** lift costly mark and scalar joins too. None has been tried.

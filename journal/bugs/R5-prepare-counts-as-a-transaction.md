@@ -1,0 +1,10 @@
+# R5. asyncpg's `prepare()` gets the connection ended after 10 idle minutes
+Status: open
+Found by: an independent tester (a model), while reviewing the design
+Test: `MessageOrderTest.aSessionThatHasOnlyPreparedIsNotIdleInATransaction`
+
+**How it showed.** A connection that had only prepared a statement was ended as idle in a transaction. PostgreSQL keeps it.
+
+**Cause.** The driver sends Parse and Flush with no Sync. Describing the statement opens an implicit transaction, and the Flush starts its idle timer.
+
+**A fix would** end an implicit transaction at a Flush if it has only described statements. None has been tried.

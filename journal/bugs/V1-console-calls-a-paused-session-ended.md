@@ -1,0 +1,12 @@
+# V1. The console says "session ended" while its write goes on, so the write is repeated
+Status: open
+Found by: an independent tester (a model), on the console
+Test: `ConsoleOutcomesTest.aWriteWhoseCoordinatorPausesIsNotCalledEnded`
+
+**How it showed.** A session's coordinator was paused for 7 s during an `INSERT` of 600 rows, while the page's calls went through another. The page
+signed out. The user saw no rows, ran it again, and ended with 1,200.
+
+**Cause.** `ConsoleApi.route` answers that the session has ended as soon as its coordinator leaves the membership, though the session may live on.
+
+**A fix would** answer 503 for a coordinator that may come back, and have the page say that the write may have committed. See
+[V2](V2-console-hides-an-unknown-outcome.md). None has been tried.

@@ -1,0 +1,10 @@
+# V8. The console takes a balancer's 504 for the write's error
+Status: open
+Found by: an independent tester (a model), on the console
+Test: `ConsoleOutcomesTest.aBalancersTimeoutIsNotTakenForTheWritesError`
+
+**How it showed.** A balancer passed an `INSERT` on, and answered 504 with a JSON body. The page showed an empty error, and the row was committed.
+
+**Cause.** `api.js` takes any reply that parses as JSON for the coordinator's.
+
+**A fix would** mark the coordinator's own replies, and ask again after any other. None has been tried.

@@ -1,0 +1,123 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every wait ends: with the rows, or with an error. */
+class WaitsTest extends Simulated {
+  @Test
+  void aQueryEndsThoughOneRowAlwaysGetsA429() {
+    gateway.retryAfter = Duration.ofSeconds(1);
+
+    world.query(List.of("fine", "HTTP429")).finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSmallQueryDoesNotSitOutAnHoursRetryAfter(boolean fallback) {
+    gateway.failShare = 1;
+    gateway.failStatus = 503;
+    gateway.retryAfter = Duration.ofHours(1);
+
+    Run query = world.query(List.of("row")).with(run -> run.fallback = fallback).finish();
+
+    assertThat(query.seconds).isLessThan(30);
+    assertThat(query.answered).isEqualTo(fallback ? 1 : 0);
+  }
+
+  @Test
+  @KnownBug("C18")
+  void aJobLeavesADeadFallbackOnceItsOwnGatewayIsBack() {
+    world.spare.failShare = 1;
+    world.spare.failStatus = 503;
+    gateway.failStatus = 503;
+    Run job = world.job(rows("row", 5000)).with(run -> run.fallback = true).start();
+    world.time.run(1);
+    gateway.failShare = 1;
+    assertThat(world.time.runUntil(() -> world.spare.arrivals.size() > 20, 60)).isTrue();
+
+    gateway.failShare = 0;
+
+    job.finish().assertRight();
+  }
+
+  @Test
+  @KnownBug("C19")
+  void aViewCopiesStoredAnswersThatFillItsLink() {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.dimensions = 8192;
+    List<String> texts = rows("row", 3000);
+    Consumer<Run> embed = run -> run.function = ModelFunction.EMBED;
+    world.query(texts).with(embed).finish().assertRight();
+    world.network.bytesPerSecond = 2e6;
+
+    world
+        .query(texts)
+        .with(embed)
+        .with(run -> run.view = new Model.Cache(7, Duration.ofDays(365)))
+        .finish()
+        .assertRight();
+  }
+
+  @Test
+  @KnownBug("C20")
+  void aBudgetThatEndsAmongReplacedStragglersFailsItsQuery() {
+    for (long calls = 44; calls <= 48; calls++) {
+      start(1, new Quota(0, 0, 0, 4));
+      gateway.medianSeconds = 0.02;
+      Run query = world.query(rows("row", 200)).with(run -> run.hedging = true);
+      query.budget = new ModelSettings.Budget(calls, Long.MAX_VALUE, Double.POSITIVE_INFINITY);
+      query.start();
+      world.time.runUntil(() -> gateway.arrivals.size() >= 40, 60);
+      gateway.tailShare = 1;
+      world.time.runUntil(() -> gateway.arrivals.size() >= 44, 60);
+      gateway.tailShare = 0;
+
+      assertThat(query.finish().error).hasMessageContaining("max_model_calls");
+    }
+  }
+
+  @Test
+  void aQueryEndsThoughAllItsRowsAndItsProbesFail() {
+    start(2, new Quota(1000, 0, 0, 0));
+    world.query(rows("earlier", 2000)).finish().assertRight();
+    gateway.mostBytes = 0;
+
+    for (int count = 101; count <= 130; count++) {
+      world.query(rows("new " + count, count)).finish();
+    }
+  }
+
+  @Test
+  @KnownBug("C23")
+  void oneImpossibleUsageStopsNoLaterCall() {
+    start(1, new Quota(0, 0, 1_000_000, 0));
+    gateway.tokensPerByte = 1e7;
+    world.query(List.of("a")).finish();
+    gateway.tokensPerByte = 0.25;
+
+    assertThat(world.query(List.of("b")).finish().assertRight().seconds).isLessThan(65);
+  }
+
+  /** The keeper still hears the owner, so it stays a member and keeps its shards. */
+  @Test
+  @KnownBug("S5")
+  void aQueryEndsThoughItCannotReachTheOnlyOwner() {
+    start(1, new Quota(100, 0, 0, 0));
+    world.network.detach(world.workers.getFirst().member.peer());
+
+    assertThat(world.query(rows("row", 50)).finish().seconds).isLessThan(30);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.lanternfish.acceptance.dialect;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.Postgres;
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Plain SQL in the corners where it has been seen to differ from PostgreSQL. */
+@Timeout(120)
+class CornersTest {
+  private static final String NUMBERS = "(SELECT kid FROM kinds WHERE kind = 'number')";
+
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
+  @AutoClose private static final Postgres POSTGRES = Postgres.start();
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    try (Sql reference = new Sql(POSTGRES.connect())) {
+      reference.run("CREATE DATABASE unicode TEMPLATE template0 LC_CTYPE 'C.UTF-8'");
+    }
+    try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
+      """
+      CREATE TABLE t AS SELECT id, 1 + id / 3 AS g FROM generate_series(1, 5) id
+      CREATE TABLE big AS SELECT id, id * 7919 % 100003 AS x FROM generate_series(1, 200000) id
+      CREATE TABLE kinds AS SELECT * FROM (VALUES (0, 'number'), (1, 'word')) v (kid, kind)
+      CREATE TABLE attr AS SELECT * FROM (VALUES (0, '7', '[1, 2]'::jsonb), (1, 'red', '5'), (0, '3', '[3]')) v (kid, v, j)
+      """
+          .lines()
+          .forEach(both::setUp);
+    }
+  }
+
+  private static void assertAgrees(String query) throws Exception {
+    assertAgrees(query, "30s");
+  }
+
+  private static void assertAgrees(String query, String timeout) throws Exception {
+    try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
+      both.ours("SET statement_timeout = " + Sql.literal(timeout));
+      Outcome expected = both.reference(query);
+      Outcome actual = both.ours(query);
+      assertThat(actual.isSameAs(expected))
+          .withFailMessage(
+              () ->
+                  "%s, where PostgreSQL has %s"
+                      .formatted(
+                          actual.describeAgainst(expected), expected.describeAgainst(actual)))
+          .isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM attr WHERE kid = " + NUMBERS + " AND v::int > 5",
+        "SELECT count(*) FROM attr, jsonb_array_elements(j) WHERE kid = " + NUMBERS,
+        "WITH n AS MATERIALIZED (SELECT * FROM attr WHERE kid = "
+            + NUMBERS
+            + ") SELECT count(*) FROM n WHERE v::int > 5",
+        "SELECT count(*) FROM (SELECT v FROM attr EXCEPT SELECT v FROM attr WHERE kid = 1) n WHERE v::int > 5"
+      })
+  @KnownBug("Q8")
+  void aRowThatASubqueryFiltersOutRaisesNoError(String query) throws Exception {
+    assertAgrees(query);
+  }
+
+  @Test
+  @KnownBug("Y2")
+  void anIntervalLiteralTakesAPrecision() throws Exception {
+    assertAgrees("SELECT interval '7' second(1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (WITH RECURSIVE r (n) AS (SELECT t.id UNION ALL SELECT n + 1 FROM r) SELECT n FROM r WHERE n % 4 = 0 LIMIT 1) FROM t",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, row_number() OVER () FROM r LIMIT 3"
+      })
+  @KnownBug("Q3")
+  void aLimitStopsAnEndlessRecursion(String query) throws Exception {
+    assertAgrees(query, "4s");
+  }
+
+  @Test
+  @KnownBug("K17")
+  void aSubqueryWithNoEqualityStopsAtItsFirstMatch() throws Exception {
+    assertAgrees(
+        "SELECT count(*) FROM big a WHERE EXISTS (SELECT FROM big b WHERE b.x <> a.x AND b.id <> a.id)",
+        "6s");
+  }
+
+  @Test
+  @KnownBug("H11")
+  void aLongRunOfAndsIsOneLevelDeep() throws Exception {
+    assertAgrees(
+        IntStream.range(3, 20_000)
+            .mapToObj(id -> "id <> " + id)
+            .collect(joining(" AND ", "SELECT count(*) FROM big WHERE id < 20005 AND ", "")));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.lanternfish.acceptance.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Shapes of data whose memory the operators must count, so that no worker's heap is ever full. */
+@Timeout(120)
+class OperatorMemoryTest {
+  @AutoClose private final SmallNodes nodes = SmallNodes.start();
+
+  @Test
+  @KnownBug("X2")
+  void aJoinThatRepeatsOneLongValue() throws Exception {
+    nodes.run(
+        """
+        CREATE TABLE tickets AS SELECT id, CASE id % 2 WHEN 0 THEN 7 ELSE id % 5000 END AS template
+          FROM generate_series(1, 100000) id;
+        CREATE TABLE templates AS SELECT id, repeat('x', CASE id WHEN 7 THEN 100000 ELSE 10 END) AS body
+          FROM generate_series(1, 5000) id
+        """);
+
+    assertThat(
+            nodes.ask(
+                "SELECT max(octet_length(body) + t.id) FROM tickets t JOIN templates p ON p.id = t.template"))
+        .startsWith("200000");
+  }
+
+  @Test
+  @KnownBug("X3")
+  void groupsThatGrowAfterTheyWereMade() throws Exception {
+    assertThat(
+            nodes.ask(
+                """
+                SELECT sum(octet_length(longest)) FROM (
+                  SELECT i % 60000, max(CASE WHEN i >= 60000 THEN repeat(md5(i::text), 250) END) AS longest
+                  FROM generate_series(0, 119999) i GROUP BY 1) groups
+                """))
+        .startsWith("480000000");
+  }
+
+  @Test
+  @KnownBug(value = "H2", intermittent = true)
+  void aUnionOfManyScans() throws Exception {
+    nodes.run(AdmissionTest.BIG_TABLE);
+
+    assertThat(nodes.ask(AdmissionTest.unionOfScans(100))).startsWith("100000");
+  }
+
+  @Test
+  @KnownBug(value = "H13", intermittent = true)
+  void aParquetFileWithHundredsOfTextColumns() throws Exception {
+    Path file = nodes.cluster().dir().resolve("wide.parquet");
+    String write =
+        """
+        import sys, pyarrow, pyarrow.parquet
+        notes = pyarrow.array(f'{i:0200}' for i in range(10000))
+        pyarrow.parquet.write_table(pyarrow.table([notes] * 400, [f'c{i}' for i in range(400)]), sys.argv[1], compression='zstd')
+        """;
+    Process python =
+        new ProcessBuilder(TestCluster.tool("python").toString(), "-c", write, file.toString())
+            .start();
+    assertThat(python.waitFor()).isZero();
+
+    assertThat(
+            nodes
+                .ask("SELECT count(f::text) FROM read_parquet(%s) f".formatted(Sql.literal(file)))
+                .getFirst())
+        .isIn("10000", "ERROR 53200");
+  }
+
+  @Test
+  @KnownBug("C1")
+  void callsWhoseRowsBringLongInstructions() throws Exception {
+    nodes.cluster().withModels(2000).gateway().configure(Map.of("stalled", true));
+
+    assertThat(
+            nodes.ask(
+                "SET statement_timeout = '15s'",
+                "SELECT count(ai_filter('q' || i, 'Is it?', instructions => repeat(md5(i::text), 2000))) FROM generate_series(1, 20000) i"))
+        .containsExactly("SET", "ERROR 57014");
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lanternfish.acceptance.execution;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.Wire;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Planning is bounded, can be stopped, and leaves the coordinator to the other sessions. */
+@Timeout(120)
+class PlanningEffortTest {
+  private static final String SLOW_CONSTANT =
+      IntStream.range(0, 10)
+          .mapToObj("ai_count_tokens(repeat('a', 2000000%d))"::formatted)
+          .collect(joining(" + "));
+
+  /** Its virtual threads have two cores. */
+  @AutoClose
+  private final SmallNodes nodes = SmallNodes.start("-Djdk.virtualThreadScheduler.parallelism=2");
+
+  @AutoClose private Wire wire;
+
+  @BeforeEach
+  void connect() throws Exception {
+    nodes.run("CREATE TABLE t AS SELECT id, id % 100 AS x FROM generate_series(1, 200000) id");
+    wire = new Wire(nodes.cluster());
+    wire.waitAtMost(Duration.ofSeconds(6));
+  }
+
+  @Test
+  @KnownBug("Q1")
+  void aChainOfStepsThatEachUseAColumnThriceIsPlannedAtOnce() throws Exception {
+    String chain =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(
+                step ->
+                    "c%d AS (SELECT CASE WHEN x > 5 THEN x - 1 ELSE x + 2 END AS x FROM c%d)"
+                        .formatted(step, step - 1))
+            .collect(
+                joining(
+                    ", ",
+                    "WITH c0 AS (SELECT x FROM t WHERE id = 50), ",
+                    " SELECT x FROM c20 ORDER BY x LIMIT 1"));
+
+    assertThat(wire.ask(chain)).startsWith("30");
+  }
+
+  @Test
+  @KnownBug("H6")
+  void planningManyJoinsObeysTheTimeout() throws Exception {
+    String joins =
+        IntStream.range(0, 22)
+            .mapToObj("LEFT JOIN t t%1$d ON p.id = t%1$d.id OR p.x = t%1$d.id"::formatted)
+            .collect(joining(" ", "EXPLAIN SELECT * FROM t p ", ""));
+    wire.ask("SET statement_timeout = '1s'");
+
+    assertThat(wire.ask(joins).getLast()).isIn("EXPLAIN", "ERROR 57014");
+  }
+
+  @Test
+  @KnownBug("H6")
+  void checkingAJobObeysTheTimeout() throws Exception {
+    wire.ask("SET statement_timeout = '1s'");
+
+    assertThat(
+            wire.ask("SUBMIT JOB slow AS CREATE TABLE slow AS SELECT " + SLOW_CONSTANT).getLast())
+        .isIn("SUBMIT JOB", "ERROR 57014");
+  }
+
+  @Test
+  @KnownBug("H7")
+  void asManyBusySessionsAsCoresLeaveTheOthersTheirTurn() throws Exception {
+    try (Wire first = new Wire(nodes.cluster());
+        Wire second = new Wire(nodes.cluster())) {
+      first.send(Wire.query("SELECT " + SLOW_CONSTANT));
+      second.send(Wire.query("SELECT " + SLOW_CONSTANT));
+
+      for (int query = 0; query < 50; query++) {
+        assertThat(wire.ask("SELECT 7")).startsWith("7");
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.lanternfish.acceptance.planning;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the planner puts a call changes no result, and asks about no row that is not needed. */
+@Timeout(120)
+class MovedCallsTest {
+  /** What {@code LIMIT 10} may ask about when every row passes, with the default slack. */
+  private static final long LIMIT_BOUND = 42;
+
+  private static final String SEARCH =
+      "EXISTS (SELECT FROM notes WHERE ticket = t.id AND ai_filter('[tag:search] ' || t.id, 'Is it?') AND ai_filter(body, 'Is it?'))";
+
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(2, 1).withModels(10_000);
+
+  @AutoClose private Sql sql;
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    try (Sql sql = CLUSTER.connect()) {
+      sql.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
+      sql.run(Scripts.read("numbered-tickets.sql"));
+      sql.run(
+          "CREATE TABLE many AS SELECT id, 'text ' || id AS body FROM generate_series(1, 6000) id");
+    }
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    sql = CLUSTER.connect();
+    sql.run("SET model_cache = 'off'; SET model_hedging = 'off'; SET statement_timeout = '60s'");
+    CLUSTER.gateway().configure(Map.of("true_percent", 100));
+    CLUSTER.gateway().reset();
+  }
+
+  private static long calls() {
+    return CLUSTER.gateway().stats().rows;
+  }
+
+  /** The model rejects every row, so nothing may be computed from any. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT to_date(body, 'YYYY-MM-DD') FROM tickets WHERE ai_filter(body, 'A date?')",
+        "SELECT id FROM tickets WHERE ai_filter(body, 'A number?') ORDER BY body::int LIMIT 2",
+        "SELECT generate_series(1, body::int) FROM tickets WHERE ai_filter(body, 'A number?')",
+        "SELECT (SELECT id FROM notes WHERE ticket = t.id) FROM tickets t WHERE ai_filter(body, 'One note?')",
+        "UPDATE tickets SET team = id * 2000000000 WHERE ai_filter(body, 'Small?') RETURNING id"
+      })
+  @KnownBug("K21")
+  void aRowThatAModelRejectsRaisesNoError(String statement) throws Exception {
+    CLUSTER.gateway().configure(Map.of("true_percent", 0));
+
+    assertThat(sql.rows(statement)).isEmpty();
+  }
+
+  /** Three tickets have the id of a team. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT flag FROM (SELECT id, "
+            + SEARCH
+            + " AS flag FROM tickets t) flagged JOIN teams USING (id)",
+        "SELECT t.id FROM teams LEFT JOIN tickets t ON t.id = teams.id AND " + SEARCH
+      })
+  @KnownBug("M7")
+  void aSubqueryAsksOnlyAboutRowsThatAPlainJoinKeeps(String query) throws Exception {
+    assertThat(sql.rows(query)).hasSize(3);
+
+    assertThat(CLUSTER.gateway().stats().tag("search").rows).isEqualTo(3);
+  }
+
+  @Test
+  @KnownBug("F9")
+  void groupsThatAPlainFilterExcludesAreNotAskedAbout() throws Exception {
+    sql.run(
+        """
+        SELECT * FROM (SELECT team, max(ai_complete(body)) FROM tickets GROUP BY team) g
+        WHERE team IN (SELECT id FROM teams WHERE name = 'core' AND ai_filter(topic, 'Is it?'))
+        """);
+
+    assertThat(calls()).isEqualTo(10 + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM many WHERE ai_filter(body, 'Is it?') LIMIT (SELECT 10)",
+        "SELECT id FROM many WHERE ai_filter(body, 'Is it?') EXCEPT SELECT id FROM teams LIMIT 10",
+        "SELECT id / 2, count(*) FROM many WHERE ai_filter(body, 'Is it?') GROUP BY 1 LIMIT 10",
+        "SELECT id FROM many WHERE ai_filter(body, 'Is it?') GROUP BY ROLLUP (id) LIMIT 10"
+      })
+  @KnownBug("K9")
+  void aLimitStopsCallsThroughCountsGroupsAndSets(String query) throws Exception {
+    assertThat(sql.rows(query)).hasSize(10);
+
+    assertThat(calls()).isLessThanOrEqualTo(2 * LIMIT_BOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT id FROM many WHERE ai_filter(body, 'Is it?') ORDER BY id DESC LIMIT 5000) latest ORDER BY id DESC LIMIT 10",
+        "SELECT id FROM many m WHERE EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?', model => 'warm')) LIMIT 10"
+      })
+  @KnownBug("M8")
+  void aLimitStopsCallsThroughAnotherLimitAndASample(String query) throws Exception {
+    assertThat(sql.rows(query)).hasSize(10);
+
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, ai_summarize(body) FROM many ORDER BY 1, 2",
+        "SELECT row_number() OVER (ORDER BY id) FROM many WHERE ai_filter(body, 'Is it?')"
+      })
+  @KnownBug("G2")
+  void aFetchBoundsCallsAsALimitDoes(String query) throws Exception {
+    sql.run("BEGIN; DECLARE page CURSOR FOR " + query);
+
+    assertThat(sql.rows("FETCH 10 FROM page")).hasSize(10);
+
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+  }
+
+  @Test
+  @KnownBug(value = "M10", intermittent = true)
+  void aFailedRowBeyondTheLimitDoesNoHarmInAnExists() throws Exception {
+    CLUSTER.gateway().configure(Map.of("tail_min", "1s", "tail_max", "1s"));
+
+    assertThat(
+            sql.rows(
+                """
+                SELECT id FROM tickets t WHERE EXISTS (
+                  SELECT FROM notes WHERE ticket = t.id
+                    AND ai_filter(CASE WHEN t.id > 4 THEN 'REFUSEDROW' WHEN t.id = 4 THEN 'SLOWROW' ELSE '' END || body, 'Is it?'))
+                ORDER BY id LIMIT 4
+                """))
+        .extracting(List::getFirst)
+        .containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  @KnownBug("K22")
+  void aFailedRowIsCountedOnceThoughASubqueryUsesItsAnswer() throws Exception {
+    sql.run("SET model_error_policy = 'null'");
+
+    try (Statement statement = sql.connection().createStatement()) {
+      statement.execute(
+          """
+          SELECT summary, (SELECT count(*) FROM teams WHERE name < summary)
+          FROM (SELECT ai_summarize(CASE team WHEN 0 THEN 'REFUSEDROW ' ELSE '' END || body) AS summary FROM tickets) t
+          """);
+
+      assertThat(statement.getWarnings().getMessage()).startsWith("10 ");
+    }
+  }
+
+  @Test
+  @KnownBug("M12")
+  void eachSubqueryWithACallAddsAFewScansAtMost() throws Exception {
+    String report =
+        IntStream.range(0, 6)
+            .mapToObj(
+                i ->
+                    "JOIN (SELECT team AS id, max(ai_complete(body || %d)) AS v%1$d FROM tickets GROUP BY 1) s%1$d USING (id)"
+                        .formatted(i))
+            .collect(joining(" ", "EXPLAIN SELECT * FROM teams ", ""));
+
+    assertThat(sql.rows(report).stream().filter(line -> line.getFirst().contains("Scan ")).count())
+        .isBetween(2L, 30L);
+  }
+
+  @Test
+  @KnownBug("M13")
+  void anInWithACallUnderAnOrIsStillHashed() throws Exception {
+    sql.run("SET statement_timeout = '8s'");
+
+    assertThat(
+            sql.number(
+                "SELECT count(*) FROM topics WHERE n = 1 OR n IN (SELECT 2 * n FROM topics WHERE ai_filter('word ' || n % 70, 'Is it?'))"))
+        .isEqualTo(100_001);
+  }
+
+  @Test
+  @KnownBug("M14")
+  void aLargeGroupOfAiAggMayBeReadTwice() throws Exception {
+    sql.run(
+        "CREATE TEMP TABLE long AS SELECT 1 AS k, repeat(md5(i::text), 32) AS body FROM generate_series(1, 300000) i");
+
+    assertThat(
+            sql.rows(
+                "WITH x AS (SELECT k, ai_agg(body, 'Sum up.') FROM long GROUP BY k) SELECT * FROM x JOIN x y USING (k)"))
+        .hasSize(1);
+  }
+}
