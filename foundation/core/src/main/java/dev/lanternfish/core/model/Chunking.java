@@ -18,9 +18,15 @@ public final class Chunking {
     this.fewest = fewest;
   }
 
-  /** Gateways have many words for a text that is too long, and most are not known. */
+  /**
+   * Gateways have many words for a text that is too long, and most are not known. A text that was
+   * answered in parts is stored only in parts.
+   */
   public static boolean halvingMayHelp(Answer.Reason reason) {
-    return reason == Answer.Reason.INPUT_TOO_LONG || reason == Answer.Reason.INVALID_INPUT;
+    return switch (reason) {
+      case INPUT_TOO_LONG, INVALID_INPUT, NOT_STORED -> true;
+      case FILTERED, REFUSED, CUT_OFF, OFF_SCHEMA, ATTEMPTS_USED_UP -> false;
+    };
   }
 
   public static boolean canBeHalved(String text) {

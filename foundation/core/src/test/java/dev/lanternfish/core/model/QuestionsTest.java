@@ -10,6 +10,7 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -164,6 +165,13 @@ class QuestionsTest {
         {'anyOf':[{'properties':{'name':{'type':'string'}}},
           {'properties':{'name':{'type':'string'},'vat':{'type':'string'},'note':{'type':'string'}}}]}""";
     assertThat(fit(json(schema), value)).isEqualTo(json("{'vat': 'DE1', 'name': 'A'}"));
+  }
+
+  @Test
+  @KnownBug("C17")
+  void aColumnTakesEveryNumberOfItsType() {
+    String schema = ColumnSchema.of(List.of(new Column("c", SqlType.SMALLINT)), "{}");
+    assertThat(fit(schema, "{'c':-32768}")).isEqualTo(json("{'c': -32768}"));
   }
 
   @Test

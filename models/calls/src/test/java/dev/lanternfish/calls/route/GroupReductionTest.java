@@ -52,4 +52,14 @@ class GroupReductionTest {
     assertThat(result).isCompletedWithValue(refusal);
     assertThat(open).isNotEmpty().allMatch(asked -> asked.answer.isCancelled());
   }
+
+  @Test
+  void anAnswerThatWasMadeInPartsIsFoundAmongTheStoredOnes() {
+    CompletableFuture<Answer> result = start(2);
+    open.removeFirst().answer.complete(new Answer.RowFailure(Answer.Reason.NOT_STORED, "only"));
+    while (!open.isEmpty()) {
+      open.removeFirst().answer.complete(new Answer.Value("stored"));
+    }
+    assertThat(result).isCompletedWithValue(new Answer.Value("stored"));
+  }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.net.SocketAddress;
 import java.time.Duration;
 
 /** A connection that has finished its handshakes. */
@@ -12,7 +13,7 @@ interface Connection {
     /** A connection that was not writable may be so again. */
     void unblocked();
 
-    void replied();
+    void replied(Connection connection, int status);
 
     /**
      * @param fruitless whether the gateway ended it before any reply
@@ -40,7 +41,9 @@ interface Connection {
   }
 
   /** Takes no more requests, and closes once nobody waits for a reply on it. */
-  default void retire() {}
+  void retire();
+
+  SocketAddress remoteAddress();
 
   void flush();
 

@@ -100,6 +100,13 @@ final class Connector {
     }
   }
 
+  /** For a while, new connections prefer the name's other addresses to this one's. */
+  void avoid(Connection broken) {
+    if (broken.remoteAddress() instanceof InetSocketAddress remote) {
+      addresses.failed(remote.getAddress());
+    }
+  }
+
   /** How many addresses are worth a connection each. */
   int usableAddresses() {
     return addresses.usable();

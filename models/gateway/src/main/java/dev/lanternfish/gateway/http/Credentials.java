@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,9 @@ public final class Credentials {
           "te",
           "upgrade");
 
+  /** By file, for the whole node, since an idle gateway's credentials are dropped. */
+  private static final Map<String, String> LAST_KEYS = new ConcurrentHashMap<>();
+
   private final Gateway gateway;
   private final Map<String, String> environment;
   private @Nullable Target target;
@@ -54,14 +58,9 @@ public final class Credentials {
    * @throws SqlException naming the variable or file that is of no use, but never its content
    */
   public Target target(long nowNanos) {
-    if (target == null) {
+    if (target == null || (gateway.apiKeyFile() != null && nowNanos - readAt > REREAD_INTERVAL)) {
       target = read();
       readAt = nowNanos;
-    } else if (gateway.apiKeyFile() != null && nowNanos - readAt > REREAD_INTERVAL) {
-      readAt = nowNanos;
-      if (readKey(gateway.apiKeyFile()) != null) {
-        target = read();
-      }
     }
     return target;
   }
@@ -71,7 +70,10 @@ public final class Credentials {
     String variable = gateway.apiKeyEnv();
     String file = gateway.apiKeyFile();
     if (variable != null || file != null) {
-      String key = file == null ? usable(environment.get(variable)) : readKey(file);
+      String key =
+          file == null
+              ? usable(environment.get(variable))
+              : LAST_KEYS.compute(file, Credentials::newestKey);
       if (key == null) {
         throw missing(
             "an API key",
@@ -93,6 +95,10 @@ public final class Credentials {
       }
       headers.put(name, AsciiString.of(header.group(2)));
     }
+  }
+
+  private static @Nullable String newestKey(String file, @Nullable String last) {
+    return readKey(file) instanceof String key ? key : last;
   }
 
   private static @Nullable String readKey(String file) {

@@ -56,6 +56,7 @@ public final class GatewayClient implements AutoCloseable {
   private final Habits habits;
   private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
+  private final FailureRuns failures = new FailureRuns();
   private final Duration timeout;
   private final Duration deliveryTimeout;
   private final Runnable onReady;
@@ -373,8 +374,14 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     @Override
-    public void replied() {
+    public void replied(Connection connection, int status) {
       reconnects.replied();
+      if (failures.showsBroken(connection, status, System.nanoTime())) {
+        connector.avoid(connection);
+        connection.retire();
+        available.remove(connection);
+        wake();
+      }
     }
 
     @Override
@@ -395,6 +402,7 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public void closed(Connection connection, boolean fruitless) {
       reconnects.closed(connection, fruitless);
+      failures.forget(connection);
       connections.remove(connection);
       available.remove(connection);
       wake();

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.net.SocketAddress;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private @Nullable HttpResponse head;
   private @Nullable ReplyBody content;
   private boolean answered;
+  private boolean retired;
   private boolean closedByUs;
   private boolean deliveryLimited = true;
   private String closeCause = "the gateway closed the connection";
@@ -76,6 +78,17 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
     target.headers.forEach(request.headers()::add);
     written = channel.write(request);
+  }
+
+  /** It is asked only while a reply ends, and closes after that. */
+  @Override
+  public void retire() {
+    retired = true;
+  }
+
+  @Override
+  public SocketAddress remoteAddress() {
+    return channel.remoteAddress();
   }
 
   @Override
@@ -164,8 +177,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     answered = true;
     idleSince = System.nanoTime();
     pool.habits().saw(response.headers()::get);
-    pool.replied();
-    if (written.isSuccess() && HttpUtil.isKeepAlive(response)) {
+    pool.replied(this, response.status().code());
+    if (!retired && written.isSuccess() && HttpUtil.isKeepAlive(response)) {
       pool.freed(this);
     } else {
       close();

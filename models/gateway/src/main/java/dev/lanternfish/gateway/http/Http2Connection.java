@@ -28,6 +28,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -244,6 +245,11 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
   }
 
   @Override
+  public SocketAddress remoteAddress() {
+    return channel.remoteAddress();
+  }
+
+  @Override
   public void flush() {
     channel.flush();
   }
@@ -368,7 +374,7 @@ final class Http2Connection extends Http2EventAdapter implements Connection {
     forget(id);
     answered = true;
     pool.habits().saw(headers::get);
-    pool.replied();
+    pool.replied(this, status);
     restNanos =
         Math.min(LONGEST_REST, (System.nanoTime() - stream.exchange.sentAt) / LATENCIES_PER_REST);
     stream.exchange.reply(Reply.of(status, headers::get, body));
