@@ -288,6 +288,11 @@ final class AnswerIndex implements AutoCloseable {
     return files;
   }
 
+  /** Until it is replaced, a miss here says nothing. */
+  boolean hasFailed() {
+    return failed;
+  }
+
   /** After a failure, starts again with nothing. If it says so, every shard must be loaded anew. */
   boolean replaceIfFailed() {
     if (!failed) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
@@ -41,7 +42,23 @@ public final class AnswerStore implements AutoCloseable {
     /** Whether its statement is large enough to wait for a long load. */
     boolean isOneOfMany();
 
+    /** Whether a false miss would give a wrong result, and not just cost a call. */
+    default boolean needsCertainty() {
+      return false;
+    }
+
+    /** Whether this answer would spare it a call. */
+    default boolean accepts(Stored stored) {
+      return true;
+    }
+
+    /** Null if there is no answer. */
     void found(@Nullable Stored stored);
+
+    /** The store did not say in time whether it has an answer. */
+    default void unknown() {
+      found(null);
+    }
 
     /** Its shard's index is being loaded, which may take long. It may hear this more than once. */
     default void held() {}
@@ -66,7 +83,9 @@ public final class AnswerStore implements AutoCloseable {
   private final ExecutorService disk =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
   private final Map<Shelf, OpenShelf> shelves = new HashMap<>();
+  private final Map<Long, SharedShelf> shared = new HashMap<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
+  private Set<CallKey> pursued = Set.of();
 
   /** Registers its handlers. */
   public AnswerStore(
@@ -91,7 +110,7 @@ public final class AnswerStore implements AutoCloseable {
     }
     upkeep =
         new Upkeep(
-            store, local, () -> loop.execute(() -> shelves.values().forEach(s -> s.gate.unload())));
+            store, local, () -> loop.execute(() -> shelves.values().forEach(s -> s.gate.unload(Segment.allShards()))));
     forwarder = new Forwarder(rpc, membership, this::keep);
     rpc.handle(
         Loans.OFFER,
@@ -103,15 +122,33 @@ public final class AnswerStore implements AutoCloseable {
         (_, wanted) ->
             CompletableFuture.completedFuture(wanted)
                 .thenComposeAsync(_ -> Loans.lend(wanted, open(wanted.shelf())::enqueue), loop));
+    rpc.handle(
+        Rivals.CLAIM,
+        (from, claim) ->
+            CompletableFuture.runAsync(() -> share(claim.shelf()).rivals.heard(from, claim), loop));
+    rpc.handle(
+        Rivals.ASK,
+        (from, question) ->
+            CompletableFuture.completedFuture(question)
+                .thenComposeAsync(
+                    _ -> share(question.claim().shelf()).rivals.reply(from, question), loop));
+  }
+
+  /** Takes a live view of the keys whose calls this node has queued or sent, which others wait for. */
+  public void pursues(Set<CallKey> keys) {
+    pursued = keys;
   }
 
   public void lookUp(Shelf shelf, Lookup lookup) {
-    open(shelf).gate.pass(lookup);
+    OpenShelf open = open(shelf);
+    open.gate.pass(open.new Contested(lookup));
   }
 
   /** Never drops the answer, whether or not there is room. */
   public void put(Shelf shelf, CallKey key, Stored stored) {
-    open(shelf).put(Entry.of(key, stored));
+    OpenShelf open = open(shelf);
+    open.whole.rivals.claim(key.shard());
+    open.put(Entry.of(key, stored));
   }
 
   /** Other nodes are about to store answers of this one's shards, and will not pass them on. */
@@ -127,6 +164,7 @@ public final class AnswerStore implements AutoCloseable {
 
   public void dealsChanged() {
     shelves.values().forEach(shelf -> shelf.gate.dealChanged());
+    shared.values().forEach(shelf -> shelf.rivals.membersChanged());
     upkeep.mayHaveMissedNews();
   }
 
@@ -138,6 +176,7 @@ public final class AnswerStore implements AutoCloseable {
         open.close();
       }
     }
+    shared.remove(shelf.id());
     return CompletableFuture.completedFuture(shelf.id()).thenComposeAsync(upkeep::retire, disk);
   }
 
@@ -154,6 +193,10 @@ public final class AnswerStore implements AutoCloseable {
 
   private OpenShelf open(Shelf shelf) {
     return shelves.computeIfAbsent(shelf, OpenShelf::new);
+  }
+
+  private SharedShelf share(long id) {
+    return shared.computeIfAbsent(id, SharedShelf::new);
   }
 
   private void keep(Forwarder.Answers answers) {
@@ -174,9 +217,61 @@ public final class AnswerStore implements AutoCloseable {
     local.close();
   }
 
+  /** One shelf under all the gateways that this node has used it with. */
+  private final class SharedShelf implements Rivals.Host {
+    private final long id;
+    private final List<OpenShelf> byGateway = new ArrayList<>();
+    private final Rivals rivals;
+
+    SharedShelf(long id) {
+      this.id = id;
+      rivals = new Rivals(id, this, rpc, membership, loop, flusher);
+    }
+
+    @Override
+    public BitSet ownedShards() {
+      BitSet shards = new BitSet();
+      byGateway.forEach(shelf -> shards.or(shelf.ownedShards()));
+      return shards;
+    }
+
+    @Override
+    public Set<CallKey> pursued() {
+      return pursued;
+    }
+
+    @Override
+    public long uploadedAtNanos() {
+      return upkeep.writer.uploadedAtNanos();
+    }
+
+    @Override
+    public CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys) {
+      byGateway.forEach(OpenShelf::flush);
+      return CompletableFuture.supplyAsync(
+          () ->
+              local.get(id, keys, System.currentTimeMillis()).stream()
+                  .<@Nullable Stored>map(found -> found instanceof Found.Here here ? here.stored() : null)
+                  .toList(),
+          disk);
+    }
+
+    @Override
+    public CompletableFuture<Void> load(BitSet shards) {
+      shards.and(ownedShards());
+      return shards.isEmpty() ? CompletableFuture.completedFuture(null) : byGateway.getFirst().loader.load(shards);
+    }
+
+    @Override
+    public void unload(BitSet shards) {
+      byGateway.forEach(shelf -> shelf.gate.unload(shards));
+    }
+  }
+
   /** The way of one shelf's puts and look-ups: through its gate, to the disk, to the store. */
   private final class OpenShelf implements Flusher.Flushable {
     private final Shelf shelf;
+    private final SharedShelf whole;
     private final SegmentLoader loader;
     private final ShelfGate gate;
     private final ReadThrough readThrough;
@@ -186,8 +281,10 @@ public final class AnswerStore implements AutoCloseable {
 
     OpenShelf(Shelf shelf) {
       this.shelf = shelf;
+      whole = share(shelf.id());
+      whole.byGateway.add(this);
       var listing = new SegmentListing(store, shelf.id());
-      loader = new SegmentLoader(store, local.index, shelf.id(), listing);
+      loader = new SegmentLoader(store, local, shelf.id(), listing);
       var loans = new Loans(rpc, loop, flusher, shelf, this::deal);
       gate = new ShelfGate(loop, ShelfGate.ROUND, this::ownedShards, loader, loans, this::enqueue);
       var reader = new SeriesReader(store, local, shelf.id(), listing);
@@ -207,6 +304,7 @@ public final class AnswerStore implements AutoCloseable {
     void enqueue(Lookup lookup) {
       lookups.add(lookup);
       if (lookups.size() == 1) {
+        whole.byGateway.stream().filter(other -> other != this).forEach(OpenShelf::flush);
         flusher.soon(this);
       } else if (lookups.size() == LOOKUPS_PER_BATCH) {
         flush();
@@ -265,6 +363,7 @@ public final class AnswerStore implements AutoCloseable {
         switch (found.get(i)) {
           case Found.Here(Stored stored) -> asked.get(i).found(stored);
           case Found.InStore(long series) -> readThrough.add(series, asked.get(i));
+          case Found.Nowhere _ when local.index.hasFailed() -> asked.get(i).unknown();
           case Found.Nowhere _ -> asked.get(i).found(null);
         }
       }
@@ -288,6 +387,23 @@ public final class AnswerStore implements AutoCloseable {
     void close() {
       gate.close();
       loader.close();
+    }
+
+    /** Goes on to the shelf's {@link Rivals} with what this node has found. */
+    private final class Contested extends ForwardingLookup {
+      Contested(Lookup lookup) {
+        super(lookup);
+      }
+
+      @Override
+      public void found(@Nullable Stored stored) {
+        whole.rivals.complete(lookup, stored, true, () -> gate.pass(this));
+      }
+
+      @Override
+      public void unknown() {
+        whole.rivals.complete(lookup, null, false, () -> gate.pass(this));
+      }
     }
   }
 }

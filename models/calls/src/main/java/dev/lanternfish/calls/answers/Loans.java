@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.store.StoreException;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
@@ -50,6 +51,11 @@ final class Loans implements ShelfGate.Lenders, Flusher.Flushable {
     @Override
     public void found(@Nullable Stored stored) {
       answer.complete(stored);
+    }
+
+    @Override
+    public void unknown() {
+      answer.completeExceptionally(StoreException.unclear("the store does not answer", null));
     }
   }
 

@@ -97,6 +97,23 @@ final class LocalAnswers implements AutoCloseable {
     return start.series();
   }
 
+  /** Notes what segments have. Memory forgets the answers that these replace. */
+  void add(long shelf, List<AnswerIndex.Addition> additions) {
+    index.add(shelf, additions);
+    Lists.partition(additions, RESTORED_AT_ONCE).forEach(some -> forgetReplaced(shelf, some));
+  }
+
+  private synchronized void forgetReplaced(long shelf, List<AnswerIndex.Addition> additions) {
+    for (AnswerIndex.Addition addition : additions) {
+      byte[] key = AnswerIndex.key(shelf, addition.fingerprint());
+      if (!closed
+          && recent.get(key) instanceof byte[] record
+          && new Entry(record).storedAtMillis() < addition.storedAtMillis()) {
+        recent.remove(key);
+      }
+    }
+  }
+
   /** Keeps copies of answers of a series, unless newer ones are known. */
   void copy(long shelf, long series, List<Entry> entries) {
     copy(shelf, series, entries, true);

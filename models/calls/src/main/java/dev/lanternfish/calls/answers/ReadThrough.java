@@ -22,13 +22,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds one shelf's look-ups whose answers are only in the store, while those are read. Look-ups of
- * one series share a read. If the store does not answer, a small statement soon pays again, since
+ * one series share a read. If the store does not answer, a small statement soon gives up, since
  * someone is watching it, and a large one waits for ten minutes. It lives on the loop.
  */
 final class ReadThrough {
   private static final Logger LOG = LoggerFactory.getLogger(ReadThrough.class);
   static final Duration ROUND = Duration.ofSeconds(1);
   static final int MOST_ROUNDS_IF_SMALL = 3;
+  private static final int MOST_ROUNDS_IF_CERTAIN = 10;
   private static final int MOST_ROUNDS = 600;
   private static final int READS_AT_ONCE = 8;
 
@@ -116,14 +117,19 @@ final class ReadThrough {
       waiting.values().forEach(lookups -> giveUp(lookups, givenUp));
       reading.values().forEach(lookups -> giveUp(lookups, givenUp));
       waiting.values().removeIf(List::isEmpty);
-      givenUp.forEach(lookup -> lookup.found(null));
+      givenUp.forEach(Lookup::unknown);
     }
     start();
   }
 
   private void giveUp(List<Lookup> lookups, List<Lookup> into) {
-    lookups.removeIf(
-        lookup ->
-            (roundsWithoutProgress > MOST_ROUNDS || !lookup.isOneOfMany()) && into.add(lookup));
+    lookups.removeIf(lookup -> roundsWithoutProgress > mostRounds(lookup) && into.add(lookup));
+  }
+
+  private static int mostRounds(Lookup lookup) {
+    if (lookup.isOneOfMany()) {
+      return MOST_ROUNDS;
+    }
+    return lookup.needsCertainty() ? MOST_ROUNDS_IF_CERTAIN : MOST_ROUNDS_IF_SMALL;
   }
 }

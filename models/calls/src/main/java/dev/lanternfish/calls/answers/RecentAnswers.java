@@ -75,6 +75,11 @@ final class RecentAnswers implements AutoCloseable {
         : null;
   }
 
+  /** Takes a key that {@link #get} has just found. */
+  synchronized void remove(byte[] key) {
+    slots.setAtIndex(JAVA_LONG, slotFor(Arrays.hashCode(key)), 0);
+  }
+
   synchronized void clear() {
     slots.fill((byte) 0);
     ring.fill((byte) 0);

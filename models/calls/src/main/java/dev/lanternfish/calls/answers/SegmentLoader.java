@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.store.StoreException;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.answers.AnswerIndex.Addition;
@@ -32,6 +33,7 @@ final class SegmentLoader implements ShelfGate.Loader {
   private record Read(Segment.Name segment, ImmutableLongArray pairs) {}
 
   private final ObjectStore store;
+  private final LocalAnswers local;
   private final AnswerIndex index;
   private final long shelf;
   private final SegmentListing listing;
@@ -39,14 +41,15 @@ final class SegmentLoader implements ShelfGate.Loader {
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
-  SegmentLoader(ObjectStore store, AnswerIndex index, long shelf, SegmentListing listing) {
+  SegmentLoader(ObjectStore store, LocalAnswers local, long shelf, SegmentListing listing) {
     this.store = store;
-    this.index = index;
+    this.local = local;
+    this.index = local.index;
     this.shelf = shelf;
     this.listing = listing;
   }
 
-  /** It goes on trying for minutes. What is still unread then is tried by the next load. */
+  /** It goes on trying for minutes, and then fails. The next load tries what is still unread. */
   @Override
   public CompletableFuture<Void> load(BitSet shards) {
     return CompletableFuture.runAsync(() -> loadAll(shards), Thread::startVirtualThread);
@@ -62,7 +65,10 @@ final class SegmentLoader implements ShelfGate.Loader {
   }
 
   private void loadAll(BitSet shards) {
-    for (int pass = 1; pass <= MOST_PASSES && !closed && !loadListed(shards); pass++) {
+    for (int pass = 1; !closed && !loadListed(shards); pass++) {
+      if (pass == MOST_PASSES) {
+        throw StoreException.unclear(lastFailure, null);
+      }
       if (pass == QUICK_PASSES + 1) {
         LOG.warn("cannot yet load all answers in {}: {}", Shelf.prefix(shelf), lastFailure);
       }
@@ -135,7 +141,7 @@ final class SegmentLoader implements ShelfGate.Loader {
     }
 
     void flush() {
-      index.add(shelf, additions);
+      local.add(shelf, additions);
       for (Segment.Name segment : segments) {
         BitSet taken = index.taken(shelf, segment);
         taken.or(shards);

@@ -44,6 +44,7 @@ final class SegmentWriter {
   private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
   private final AtomicLong heapBytes = new AtomicLong();
   private final AtomicLong segments = new AtomicLong();
+  private volatile long uploadedAtNanos = System.nanoTime();
   private long lastCreated;
   private boolean failing;
 
@@ -77,6 +78,11 @@ final class SegmentWriter {
     return heapBytes.get();
   }
 
+  /** When the last upload that left nothing behind began. */
+  long uploadedAtNanos() {
+    return uploadedAtNanos;
+  }
+
   /** How many it has written. */
   long segments() {
     return segments.get();
@@ -84,6 +90,7 @@ final class SegmentWriter {
 
   /** Copies all that was added so far, and says whether that worked. */
   boolean upload() {
+    long began = System.nanoTime();
     try {
       while (unspooled.peek() instanceof Unspooled next) {
         upload(next);
@@ -92,6 +99,7 @@ final class SegmentWriter {
         upload(spool);
       }
       noteFailing(false, "");
+      uploadedAtNanos = began;
       return true;
     } catch (IOException | RuntimeException e) {
       noteFailing(true, String.valueOf(e.getMessage()));

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a load is slow, the shard's last owner is asked instead. Without one, a large statement
  * waits while the load makes progress, since loading is many times faster than paying again. A
- * small one waits only for a short load, since its misses cost little and someone is watching it.
+ * small one waits only for a short load, since its misses cost little and someone is watching it,
+ * unless it needs certainty. A look-up that goes on without the load cannot tell a miss.
  */
 final class ShelfGate {
   static final Duration ROUND = Duration.ofMillis(250);
@@ -73,11 +74,16 @@ final class ShelfGate {
     int roundsWithoutProgress;
     int segmentsLeft;
     boolean smallOnesPass;
+    boolean hopeless;
 
     Load(BitSet owned, CompletableFuture<Void> done, List<Lookup> earlier) {
       this.owned = owned;
       this.done = done;
       this.earlier = earlier;
+    }
+
+    boolean letsPass(Lookup lookup) {
+      return hopeless || (smallOnesPass && !lookup.isOneOfMany() && !lookup.needsCertainty());
     }
   }
 
@@ -123,8 +129,8 @@ final class ShelfGate {
       next.accept(lookup);
     } else if (load != null && load.rounds > 0 && lenders.cover(shard)) {
       next.accept(new Borrowing(lookup));
-    } else if (load != null && load.smallOnesPass && !lookup.isOneOfMany()) {
-      next.accept(lookup);
+    } else if (load != null && load.letsPass(lookup)) {
+      next.accept(new Unloaded(lookup));
     } else {
       return false;
     }
@@ -146,11 +152,11 @@ final class ShelfGate {
     catchUpLater();
   }
 
-  /** The index was lost, so every shard must be loaded again. */
-  void unload() {
-    loaded.clear();
+  /** The index may lack answers of these shards, so they must be loaded again. */
+  void unload(BitSet shards) {
+    loaded.andNot(shards);
     if (load != null) {
-      load.owned.clear();
+      load.owned.andNot(shards);
     }
   }
 
@@ -183,16 +189,12 @@ final class ShelfGate {
       finish(current);
       return;
     }
-    current.earlier = unpassed(current.earlier);
-    held = unpassed(held);
-    boolean hopeless =
+    current.hopeless =
         current.roundsWithoutProgress >= MOST_ROUNDS_WITHOUT_PROGRESS
             || current.rounds >= MOST_ROUNDS;
-    if (hopeless && !(current.earlier.isEmpty() && held.isEmpty())) {
-      finish(current);
-    } else {
-      awaitRound(current);
-    }
+    current.earlier = unpassed(current.earlier);
+    held = unpassed(held);
+    awaitRound(current);
   }
 
   private List<Lookup> unpassed(List<Lookup> lookups) {
@@ -207,9 +209,13 @@ final class ShelfGate {
 
   private void finish(Load current) {
     load = null;
-    loaded.or(current.owned);
-    lenders.release(loaded);
-    current.earlier.forEach(next);
+    if (current.done.isCompletedExceptionally()) {
+      current.earlier.forEach(lookup -> next.accept(new Unloaded(lookup)));
+    } else {
+      loaded.or(current.owned);
+      lenders.release(loaded);
+      current.earlier.forEach(next);
+    }
     List<Lookup> later = held;
     held = new ArrayList<>();
     later.forEach(this::pass);
@@ -235,22 +241,27 @@ final class ShelfGate {
     catchUps.clear();
   }
 
+  /** Looks in an index that lacks some of the store's answers. */
+  private static final class Unloaded extends ForwardingLookup {
+    Unloaded(Lookup lookup) {
+      super(lookup);
+    }
+
+    /** What it finds may have been replaced. */
+    @Override
+    public void found(@Nullable Stored stored) {
+      if (stored == null || lookup.needsCertainty()) {
+        lookup.unknown();
+      } else {
+        lookup.found(stored);
+      }
+    }
+  }
+
   /** Looks on this node's disk first, which has the newest answers. */
-  private final class Borrowing implements Lookup {
-    private final Lookup lookup;
-
+  private final class Borrowing extends ForwardingLookup {
     Borrowing(Lookup lookup) {
-      this.lookup = lookup;
-    }
-
-    @Override
-    public CallKey key() {
-      return lookup.key();
-    }
-
-    @Override
-    public boolean isOneOfMany() {
-      return lookup.isOneOfMany();
+      super(lookup);
     }
 
     @Override

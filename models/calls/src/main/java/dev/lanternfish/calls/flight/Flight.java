@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -47,6 +51,8 @@ final class Flight {
   private final Room.Share host;
   private final List<Interest> interests = new ArrayList<>(1);
   private final List<Call.Carrier> carriers = new ArrayList<>(1);
+  private final Replaced replaced = new Replaced();
+  private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
   private Result.@Nullable Value value;
   private long lastSentAt;
@@ -148,7 +154,7 @@ final class Flight {
   private void finish() {
     over = true;
     table.remove(key);
-    host.hold(-BYTES);
+    host.hold(-heldBytes);
     if (text != null) {
       host.release(text);
     }
@@ -226,7 +232,7 @@ final class Flight {
         return;
       }
       if (value != null) {
-        deliver(value, Frame.Source.SHARED);
+        share(value);
       } else if (text == null) {
         drop();
         waiters.forEach(Waiter::giveBack);
@@ -239,6 +245,32 @@ final class Flight {
           waiters.forEach(Waiter::departed);
         }
       }
+    }
+
+    @Override
+    public void unknown() {
+      if (state() == State.NEW) {
+        site.fail()
+            .accept(
+                new SqlException(
+                    SqlState.IO_ERROR,
+                    "could not read the stored answers of model \"%s\", which model_cache = 'only' needs: the store does not answer in time"
+                        .formatted(prompt().model().name())));
+      }
+    }
+
+    @Override
+    public void outdated(Shelf shelf, Stored stored) {
+      replaced.note(shelf, stored);
+      if (!over) {
+        host.hold(BYTES + replaced.bytes() - heldBytes);
+        heldBytes = BYTES + replaced.bytes();
+      }
+    }
+
+    @Override
+    public Replaced replaced() {
+      return replaced;
     }
 
     @Override
@@ -316,13 +348,15 @@ final class Flight {
       if (over) {
         return;
       }
-      site.outcomes().store(key, prompt().question(), site.precedent(), answer);
+      site.outcomes().store(key, prompt().question(), site.precedent(), answer, replaced);
       value = answer;
       finish();
       for (int i = interests.size() - 1; i >= 0; i--) {
         Interest interest = interests.get(i);
-        if (interest.state() != State.NEW) {
-          interest.deliver(answer, interest == this ? Frame.Source.PAID : Frame.Source.SHARED);
+        if (interest == this) {
+          deliver(answer, Frame.Source.PAID);
+        } else if (interest.state() != State.NEW) {
+          interest.share(answer);
         }
       }
       while (!carriers.isEmpty()) {
@@ -362,6 +396,11 @@ final class Flight {
       checkState(waiters.isEmpty(), "a call was dropped while rows wait for it");
       drop();
       moveOn();
+    }
+
+    private void share(Result.Value answer) {
+      site.outcomes().share(key, prompt().question(), answer, replaced);
+      deliver(answer, Frame.Source.SHARED);
     }
 
     /** One row caused the request, and the others share it. */

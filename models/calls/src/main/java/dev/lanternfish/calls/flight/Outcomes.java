@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import com.google.common.collect.Multimap;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
@@ -32,12 +33,18 @@ import org.jspecify.annotations.Nullable;
  * row's failure is kept under a key that only this run of the statement looks for, so that it is
  * bought once, through replays and takeovers, and a call has one outcome wherever it is used.
  *
+ * <p>Other statements store answers meanwhile. Before one replaces an answer, or fills a gap, it
+ * keeps what was there for each open statement that may have seen it, under a key of that run's.
+ *
  * <p>A materialized view has a shelf of its own. It copies what it misses there from the model's
  * common shelf, and leaves what it buys on both.
  */
 final class Outcomes implements Flusher.Flushable {
-  /** A replay needs the statement's own answers, even of a model whose cache_ttl is zero. */
-  private static final long SHORTEST_KEEP_MILLIS = TimeUnit.DAYS.toMillis(1);
+  /** How long after its cache_ttl an answer is kept, for the statements that began in time. */
+  private static final long GRACE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+  /** What is kept for a statement under model_cache = 'only' where it found nothing. */
+  private static final Stored GAP = new Stored(0, 0, 0, new byte[0]);
 
   private static final int FIRST_SEARCHES = 256;
   private static final int MOST_SEARCHES = 16_384;
@@ -58,11 +65,21 @@ final class Outcomes implements Flusher.Flushable {
 
     void missed();
 
+    /** The store cannot tell, and the statement may not buy the answer. */
+    void unknown();
+
+    /** An answer that it may not use, and would replace. */
+    void outdated(Shelf shelf, Stored stored);
+
+    /** What it has heard of so. */
+    Replaced replaced();
+
     /** May come before either, if the store cannot tell for a while. */
     default void held() {}
   }
 
   private final Storage storage;
+  private final Multimap<Long, Outcomes> open;
   private final Loop loop;
   private final Flusher flusher;
   private final StatementContext statement;
@@ -82,22 +99,27 @@ final class Outcomes implements Flusher.Flushable {
   private int largestValue = 1;
 
   /**
-   * A shard is marked with the run's first failure in it. Until a look-up finds that it has no
-   * mark, each miss there also looks for a failure.
+   * A shard is marked with the first failure or replaced answer that is kept in it for the run.
+   * Until a look-up finds that it has no mark, each search there also looks for those.
    */
   private BitSet checkedShards = new BitSet();
 
   private BitSet cleanShards = new BitSet();
   private final BitSet markedShards = new BitSet();
 
+  /**
+   * @param open all of this owner's, by shelf, among which this one stays until it is closed
+   */
   Outcomes(
       Storage storage,
+      Multimap<Long, Outcomes> open,
       Loop loop,
       Flusher flusher,
       StatementContext statement,
       Room.Share share,
       Model model) {
     this.storage = storage;
+    this.open = open;
     this.loop = loop;
     this.flusher = flusher;
     this.statement = statement;
@@ -107,13 +129,19 @@ final class Outcomes implements Flusher.Flushable {
     salt = Shelf.salt(model);
     common =
         model.common() != null && model.reuseAnswers()
-            ? new Outcomes(storage, loop, flusher, statement, share, model.inCommon())
+            ? new Outcomes(storage, open, loop, flusher, statement, share, model.inCommon())
             : null;
     writer = Deal.hash(statement.id());
     // A failure under one cap says nothing about another.
     run =
         Deal.hash(statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
-    startedAtMillis = loop.epochMillis();
+    long now = loop.epochMillis();
+    // A resumed job keeps its now(), but must not take answers that have expired since.
+    startedAtMillis =
+        statement.models().run() > 0
+            ? now
+            : Math.clamp(statement.now().toEpochMilli(), now - GRACE_MILLIS, now);
+    open.put(shelf.id(), this);
   }
 
   /**
@@ -140,6 +168,7 @@ final class Outcomes implements Flusher.Flushable {
 
   void close() {
     held.clear();
+    open.remove(shelf.id(), this);
     if (common != null) {
       common.close();
     }
@@ -160,7 +189,7 @@ final class Outcomes implements Flusher.Flushable {
     }
   }
 
-  /** The fallback gateway has owners of its own, whose answers come only through the store. */
+  /** The fallback gateway has owners of its own, whose answers come through the store. */
   void failingOver() {
     storage.expectOthers(shelf);
     if (common != null) {
@@ -206,11 +235,22 @@ final class Outcomes implements Flusher.Flushable {
                     }));
   }
 
-  void store(CallKey key, Question question, Precedent precedent, Result.Value value) {
+  void store(
+      CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {
     boolean mark = precedent.stored();
-    keep(key, question, value, mark);
+    keep(key, question, value, mark, replaced);
     if (common != null) {
-      common.keep(keyOn(common, key), question, value, mark);
+      common.keep(keyOn(common, key), question, value, mark, replaced);
+    }
+  }
+
+  /**
+   * The statement takes a value that another has just stored. It stores that again as its own, if
+   * it would not use the other's when it next looks.
+   */
+  void share(CallKey key, Question question, Result.Value value, Replaced replaced) {
+    if (replaced.on(shelf) instanceof Stored theirs && reuse(theirs) == null) {
+      keep(key, question, value, false, replaced);
     }
   }
 
@@ -218,20 +258,51 @@ final class Outcomes implements Flusher.Flushable {
     return other.shelf.turn(shelf.turn(key, salt), salt);
   }
 
-  private void keep(CallKey key, Question question, Result.Value value, boolean mark) {
-    put(key, value.bytes());
+  private void keep(
+      CallKey key, Question question, Result.Value value, boolean mark, Replaced replaced) {
+    Stored old = replaced.on(shelf);
+    // The newest answer wins everywhere, whatever the clock of the old one's worker said.
+    long stamp = Math.max(loop.epochMillis(), old == null ? 0 : old.storedAtMillis() + 1);
+    var stored = new Stored(stamp, expiry(), writer, value.bytes());
+    for (Outcomes other : open.get(shelf.id())) {
+      if (other.writer != writer) {
+        other.keepWhatItSaw(key, old, stored);
+      }
+    }
+    storage.put(shelf, key, stored);
+    replaced.note(shelf, stored);
     if (mark) {
       put(CallKey.inShard(key.shard(), markOf(question) + FAILURES_MARKED), MARK);
     }
   }
 
-  void store(CallKey key, Question question, Result.Failure failure) {
-    cleanShards.clear(key.shard());
-    if (!markedShards.get(key.shard())) {
-      markedShards.set(key.shard());
-      put(CallKey.inShard(key.shard(), run), MARK);
+  private void keepWhatItSaw(CallKey key, @Nullable Stored old, Stored next) {
+    Stored seen = old != null && reuse(old) != null ? old : buysNothing() ? GAP : null;
+    if (seen != null) {
+      markShard(key.shard());
+      storage.put(
+          shelf,
+          keyBefore(key, next),
+          new Stored(seen.storedAtMillis(), loop.epochMillis() + GRACE_MILLIS, seen.writer(), seen.value()));
     }
+  }
+
+  /** Where this run keeps what an answer replaced. No later answer overwrites it. */
+  private CallKey keyBefore(CallKey key, Stored next) {
+    return key.derive(Deal.hash(run + " " + next.writer() + " " + next.storedAtMillis()));
+  }
+
+  void store(CallKey key, Question question, Result.Failure failure) {
+    markShard(key.shard());
     put(failureKey(key, question), Json.write(failure));
+  }
+
+  private void markShard(int shard) {
+    cleanShards.clear(shard);
+    if (!markedShards.get(shard)) {
+      markedShards.set(shard);
+      put(CallKey.inShard(shard, run), MARK);
+    }
   }
 
   /** Leaves word for later statements that the input has failed. */
@@ -296,9 +367,11 @@ final class Outcomes implements Flusher.Flushable {
   }
 
   private void put(CallKey key, byte[] value) {
-    long now = loop.epochMillis();
-    long expiresAt = now + Math.max(SHORTEST_KEEP_MILLIS, model.cacheTtl().toMillis());
-    storage.put(shelf, key, new Stored(now, expiresAt, writer, value));
+    storage.put(shelf, key, new Stored(loop.epochMillis(), expiry(), writer, value));
+  }
+
+  private long expiry() {
+    return loop.epochMillis() + model.cacheTtl().toMillis() + GRACE_MILLIS;
   }
 
   private void get(CallKey key, Consumer<@Nullable Stored> listener) {
@@ -326,7 +399,7 @@ final class Outcomes implements Flusher.Flushable {
     return statement.job() || share.isLarge();
   }
 
-  private boolean mayHaveFailures(int shard) {
+  private boolean mayBeMarked(int shard) {
     if (!checkedShards.get(shard)) {
       checkedShards.set(shard);
       BitSet clean = cleanShards;
@@ -343,14 +416,18 @@ final class Outcomes implements Flusher.Flushable {
       return Frame.Source.SHARED;
     }
     if (statement.models().cache() == ModelSettings.Cache.OFF) {
-      return stored.storedAtMillis() > startedAtMillis ? Frame.Source.SHARED : null;
+      return null;
     }
-    long age = Math.max(0, loop.epochMillis() - stored.storedAtMillis());
+    long age = Math.max(0, startedAtMillis - stored.storedAtMillis());
     return age < model.cacheTtl().toMillis() ? Frame.Source.CACHED : null;
   }
 
+  private boolean buysNothing() {
+    return statement.models().cache() == ModelSettings.Cache.ONLY;
+  }
+
   private void lacks(Reader reader) {
-    if (statement.models().cache() == ModelSettings.Cache.ONLY) {
+    if (buysNothing()) {
       // Neither shared nor a hit.
       reader.found(NOT_STORED, Frame.Source.PAID);
     } else {
@@ -392,7 +469,7 @@ final class Outcomes implements Flusher.Flushable {
 
     private void take(boolean comparable, Result.Value value, Frame.Source source) {
       if (comparable) {
-        keep(key, question, value, precedent().stored());
+        keep(key, question, value, precedent().stored(), replaced());
         reader.found(value, source);
       } else {
         lacks(reader);
@@ -402,6 +479,21 @@ final class Outcomes implements Flusher.Flushable {
     @Override
     public void missed() {
       reader.missed();
+    }
+
+    @Override
+    public void unknown() {
+      reader.unknown();
+    }
+
+    @Override
+    public void outdated(Shelf on, Stored stored) {
+      reader.outdated(on, stored);
+    }
+
+    @Override
+    public Replaced replaced() {
+      return reader.replaced();
     }
 
     @Override
@@ -418,6 +510,7 @@ final class Outcomes implements Flusher.Flushable {
     private int pending = 1;
     private @Nullable Stored value;
     private @Nullable Stored failure;
+    private boolean unknown;
 
     Search(CallKey key, Question question, Reader reader) {
       this.key = key;
@@ -427,7 +520,7 @@ final class Outcomes implements Flusher.Flushable {
 
     void start() {
       searching++;
-      if (mayHaveFailures(key.shard())) {
+      if (mayBeMarked(key.shard())) {
         pending++;
         get(
             failureKey(key, question),
@@ -458,9 +551,52 @@ final class Outcomes implements Flusher.Flushable {
     }
 
     @Override
+    public boolean needsCertainty() {
+      return buysNothing();
+    }
+
+    @Override
+    public boolean accepts(Stored stored) {
+      return sourceOf(stored) != null;
+    }
+
+    private Frame.@Nullable Source sourceOf(Stored stored) {
+      return stored.writer() != GAP.writer() && question.shape().isAnswer(stored.value())
+          ? reuse(stored)
+          : null;
+    }
+
+    @Override
+    public void unknown() {
+      unknown = true;
+      arrived();
+    }
+
+    @Override
     public void found(@Nullable Stored stored) {
       value = stored;
-      arrived();
+      if (stored != null && !accepts(stored)) {
+        reader.outdated(shelf, stored);
+      }
+      goBack();
+    }
+
+    /** Goes back to what the statement may have seen before others replaced it. */
+    private void goBack() {
+      if (!(value instanceof Stored found) || !mayBeMarked(key.shard())) {
+        arrived();
+        return;
+      }
+      get(
+          keyBefore(key, found),
+          before -> {
+            if (before == null) {
+              arrived();
+            } else {
+              value = before;
+              goBack();
+            }
+          });
     }
 
     private void arrived() {
@@ -470,11 +606,11 @@ final class Outcomes implements Flusher.Flushable {
       searched(value);
       if (failure != null) {
         reader.found(Json.read(failure.value(), Result.Failure.class), Frame.Source.SHARED);
-      } else if (value != null
-          && reuse(value) instanceof Frame.Source source
-          && question.shape().isAnswer(value.value())) {
+      } else if (value != null && sourceOf(value) instanceof Frame.Source source) {
         reader.precedent().found();
         reader.found(new Result.Value(value.value()), source);
+      } else if (unknown && buysNothing()) {
+        reader.unknown();
       } else if (common != null) {
         common.lookUp(
             keyOn(common, key), question, new Loan(common, key, question, reader), queued);

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import com.google.common.collect.Multimap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.batch.RemoteModel;
@@ -35,6 +36,7 @@ final class OwnedStatement implements Account.Spender {
       Loop loop,
       Flusher flusher,
       Storage storage,
+      Multimap<Long, Outcomes> openOutcomes,
       Senders senders,
       Membership membership,
       Function<Model, RemoteModel> remoteModels) {}
@@ -83,6 +85,7 @@ final class OwnedStatement implements Account.Spender {
             model ->
                 new Outcomes(
                     services.storage(),
+                    services.openOutcomes(),
                     services.loop(),
                     services.flusher(),
                     account.statement(),

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.batch.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
@@ -50,12 +51,14 @@ public final class Owner {
     this.loop = loop;
     this.flusher = flusher;
     this.accounts = accounts;
+    resources.storage().pursues(flights.keySet());
     room = new Room(resources.memoryBytes(), resources.spool());
     services =
         new OwnedStatement.Services(
             loop,
             flusher,
             resources.storage(),
+ LinkedHashMultimap.create(),
             new Senders(loop, cluster, resources.transmitters()),
             cluster.membership(),
             model ->

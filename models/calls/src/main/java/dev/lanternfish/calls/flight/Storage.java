@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import java.util.Set;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
@@ -14,6 +15,8 @@ public interface Storage {
   void put(Shelf shelf, CallKey key, Stored stored);
 
   void expectOthers(Shelf shelf);
+
+  default void pursues(Set<CallKey> keys) {}
 
   boolean hasRoom();
 
@@ -41,6 +44,11 @@ public interface Storage {
       @Override
       public void expectOthers(Shelf shelf) {
         store.expectOthers(shelf);
+      }
+
+      @Override
+      public void pursues(Set<CallKey> keys) {
+        store.pursues(keys);
       }
 
       @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.net.Peer;
+import java.util.ArrayList;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static dev.lanternfish.calls.answers.Samples.SHELF;
@@ -149,6 +151,37 @@ class AnswerStoreTest {
       List<Entry> entries = other.put(samples.entries(10, 100));
       eventually(() -> owner.find(entries).equals(entries));
     }
+  }
+
+  @Test
+  void theOwnersUnderTwoGatewaysFindEachOthersNewAndReplacedAnswers() {
+    store.refusesWrites = true;
+    try (Worker first = start("a", LARGE_DISK);
+        Worker second = start("b", LARGE_DISK)) {
+      first.meet(second);
+      List<Entry> old = first.find(first.put(samples.entries(50, 100)));
+      List<Entry> fresh = new ArrayList<>(samples.entries(50, 100));
+      old.forEach(entry -> fresh.add(replacing(entry)));
+      second.put(fresh);
+
+      eventually(() -> first.find(fresh).equals(fresh));
+    }
+  }
+
+  @Test
+  void memoryForgetsAnAnswerThatTheStoreHasANewerOneOf() {
+    try (Worker returning = start("b", LARGE_DISK)) {
+      List<Entry> old = returning.find(returning.put(samples.entries(50, 100)));
+      returning.dealAllTo(new Peer("other", 0, "127.0.0.1", returning.self().peer().port()));
+      List<Entry> fresh = stored(old.stream().map(AnswerStoreTest::replacing).toList());
+      returning.dealAllTo(returning.self().peer());
+
+      assertThat(returning.find(fresh)).isEqualTo(fresh);
+    }
+  }
+
+  private static Entry replacing(Entry old) {
+    return Entry.of(old.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[1]));
   }
 
   @Test

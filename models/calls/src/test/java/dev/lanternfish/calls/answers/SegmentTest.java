@@ -240,7 +240,7 @@ class SegmentTest {
   }
 
   private void load(LocalAnswers local, BitSet shards) {
-    new SegmentLoader(store, local.index, SHELF, new SegmentListing(store, SHELF))
+    new SegmentLoader(store, local, SHELF, new SegmentListing(store, SHELF))
         .load(shards)
         .join();
   }

@@ -99,7 +99,7 @@ class ShelfGateTest {
         () -> owned,
         loader,
         new NoLenders(),
-        lookup -> passedInRound.put(lookup, round.get()));
+        lookup -> passedInRound.put(lookup.isOneOfMany() ? LARGE : SMALL, round.get()));
   }
 
   private static final class NoLenders implements ShelfGate.Lenders {

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import static dev.lanternfish.calls.answers.Samples.SHELF;
 
 import dev.lanternfish.calls.wire.CallKey;
@@ -38,12 +40,19 @@ final class Worker implements Membership, AutoCloseable {
   private final EventLoop loop = transport.group().next();
   private final RpcServer rpc =
       RpcServer.start(transport, new RpcServer.Config("w", "127.0.0.1", null, 0, "for tests"));
+  private final List<Member> others = new CopyOnWriteArrayList<>();
   private volatile Deal deal = new Deal(List.of(rpc.self()));
 
   Worker(Path directory, ObjectStore store, long diskBytes) {
     var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
     answers =
         new AnswerStore(directory, limits, store, loop, new Flusher(Loop.on(loop)), rpc, this);
+  }
+
+  /** Each then owns every shard, as the owners of a model's two gateways do. */
+  void meet(Worker other) {
+    others.add(other.self());
+    other.others.add(self());
   }
 
   void dealAllTo(Peer owner) {
@@ -95,7 +104,7 @@ final class Worker implements Membership, AutoCloseable {
 
   @Override
   public List<Member> members() {
-    return List.of(self());
+    return Stream.concat(Stream.of(self()), others.stream()).toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.calls.answers.Stored;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -184,5 +185,20 @@ class GatewaysTest extends Simulated {
     }
 
     assertThat(world.network.mostQueuedBytes).isLessThan(2 << 20);
+  }
+
+  @Test
+  void askingAfreshReplacesAnswersThatWereStoredWhileAClockWasAhead() {
+    world.query(TEXTS).finish();
+    long ahead = Duration.ofHours(2).toMillis();
+    world.store.replaceAll(
+        (_, old) -> new Stored(ahead, old.expiresAtMillis(), old.writer(), old.value()));
+
+    Run afresh = world.query(TEXTS).with(run -> run.cache = ModelSettings.Cache.OFF).finish();
+
+    assertThat(afresh.assertRight().stats().calls()).isEqualTo(TEXTS.size());
+    assertThat(world.store.values())
+        .filteredOn(stored -> stored.storedAtMillis() > ahead)
+        .hasSize(TEXTS.size());
   }
 }

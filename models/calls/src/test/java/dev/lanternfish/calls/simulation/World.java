@@ -55,7 +55,7 @@ final class World implements AutoCloseable {
 
   final Set<Shelf> reloadedShelves = new HashSet<>();
 
-  private final Map<CallKey, Stored> store = new HashMap<>();
+  final Map<CallKey, Stored> store = new HashMap<>();
   private final Map<String, VectorSpace> spaces = new HashMap<>();
   private final Spool spool;
   private int started;

@@ -1,0 +1,38 @@
+package dev.lanternfish.calls.answers;
+
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.CallKey;
+
+/** A look-up that does something more with another's result. */
+abstract class ForwardingLookup implements Lookup {
+  final Lookup lookup;
+
+  ForwardingLookup(Lookup lookup) {
+    this.lookup = lookup;
+  }
+
+  @Override
+  public CallKey key() {
+    return lookup.key();
+  }
+
+  @Override
+  public boolean isOneOfMany() {
+    return lookup.isOneOfMany();
+  }
+
+  @Override
+  public boolean needsCertainty() {
+    return lookup.needsCertainty();
+  }
+
+  @Override
+  public void unknown() {
+    lookup.unknown();
+  }
+
+  @Override
+  public void held() {
+    lookup.held();
+  }
+}

@@ -1,0 +1,370 @@
+package dev.lanternfish.calls.answers;
+
+import com.google.common.primitives.Longs;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import dev.lanternfish.calls.answers.AnswerStore.Lookup;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other workers that buy answers for one shelf. A shard has two buyers after it has moved, while
+ * an asker routes around its owner, and when the model has two gateways. The store has their answers
+ * only a second later, and never their open requests.
+ *
+ * <p>So each worker tells the others in which shards it buys. A look-up in a shard that another has
+ * claimed asks that one too, takes the newest answer, and waits for a call that is under way there.
+ * A claim is forgotten once its maker has given it up and its answers are loaded from the store.
+ * This lives on the loop.
+ */
+final class Rivals implements Flusher.Flushable {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final long ASK_AGAIN_MILLIS = 100;
+  private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
+  private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
+  private static final long SHRINK_EVERY_NANOS = SECONDS.toNanos(1);
+  private static final int KEYS_PER_REQUEST = 128;
+
+  static final Method<Claim, Void> CLAIM =
+      new Method<>("answers.claim", Claim.class, Void.class, PATIENCE);
+  static final Method<Question, Reply> ASK =
+      new Method<>("answers.ask-rival", Question.class, Reply.class, PATIENCE);
+
+  /**
+   * @param number rises with each that its maker sends
+   */
+  record Claim(long shelf, long number, List<Long> shardBits) {
+    BitSet shards() {
+      return BitSet.valueOf(shardBits.stream().mapToLong(Long::longValue).toArray());
+    }
+  }
+
+  record Question(Claim claim, List<CallKey> keys) {}
+
+  /**
+   * @param pursued for each key, whether to wait for the rival's call
+   */
+  record Reply(Claim claim, List<@Nullable Stored> answers, List<Boolean> pursued) {}
+
+  /** This node's side of the shelf, under all of its gateways. */
+  interface Host {
+    BitSet ownedShards();
+
+    /** The keys, on any shelf, whose calls this node is looking up, has queued or has sent. */
+    Set<CallKey> pursued();
+
+    /** When the last upload that left nothing behind began. */
+    long uploadedAtNanos();
+
+    /** What this node's disk has, with every earlier put. */
+    CompletableFuture<List<@Nullable Stored>> read(List<CallKey> keys);
+
+    /** Loads from the store, while look-ups go on. It fails if it could not load all. */
+    CompletableFuture<Void> load(BitSet shards);
+
+    /** Holds the look-ups in these shards until they are loaded anew. */
+    void unload(BitSet shards);
+  }
+
+  private static final class Rival {
+    /** All that it has claimed, less what it has given up and this node has loaded since. */
+    final BitSet shards = new BitSet();
+
+    /** What it has given up and this node is loading. */
+    @Nullable BitSet settling;
+
+    long lastClaim;
+    List<Inquiry> unsent = new ArrayList<>();
+  }
+
+  private final long shelf;
+  private final Host host;
+  private final Rpc rpc;
+  private final Membership membership;
+  private final EventLoop loop;
+  private final Flusher flusher;
+  private final OwnClaim own = new OwnClaim();
+  private final Set<Peer> told = new HashSet<>();
+  private final Map<Peer, Rival> rivals = new HashMap<>();
+  private final BitSet contested = new BitSet();
+  private final Multimap<CallKey, Inquiry> inquiries = ArrayListMultimap.create();
+  private long claims;
+  private long shrunkAtNanos = System.nanoTime();
+  private boolean untold;
+
+  Rivals(long shelf, Host host, Rpc rpc, Membership membership, EventLoop loop, Flusher flusher) {
+    this.shelf = shelf;
+    this.host = host;
+    this.rpc = rpc;
+    this.membership = membership;
+    this.loop = loop;
+    this.flusher = flusher;
+  }
+
+  /** This node stores an answer in the shard, or may be about to buy one. */
+  void claim(int shard) {
+    long now = System.nanoTime();
+    if (own.use(shard, now)) {
+      own.add(shard, host.ownedShards(), now);
+      told.clear();
+      tellSoon();
+    }
+  }
+
+  /**
+   * Answers a look-up that has been made on this node.
+   *
+   * @param certain whether this node could tell what the store has
+   * @param again repeats the look-up from its start
+   */
+  void complete(Lookup lookup, @Nullable Stored found, boolean certain, Runnable again) {
+    int shard = lookup.key().shard();
+    if (found == null || !lookup.accepts(found)) {
+      claim(shard);
+    }
+    Inquiry inquiry = new Inquiry(lookup, found, certain, again);
+    if (contested.get(shard)) {
+      inquiries.put(lookup.key(), inquiry);
+      inquiry.ask();
+    } else {
+      inquiry.answer();
+    }
+  }
+
+  void membersChanged() {
+    Set<Peer> workers = otherWorkers();
+    told.retainAll(workers);
+    List.copyOf(rivals.keySet()).stream().filter(peer -> !workers.contains(peer)).forEach(this::lose);
+    tellSoon();
+  }
+
+  void heard(Peer from, Claim claim) {
+    Rival rival = rivals.computeIfAbsent(from, _ -> new Rival());
+    rival.lastClaim = Math.max(rival.lastClaim, claim.number());
+    BitSet shards = claim.shards();
+    rival.shards.or(shards);
+    contested.or(shards);
+    if (rival.settling != null) {
+      rival.settling.andNot(shards);
+    }
+  }
+
+  CompletableFuture<Reply> reply(Peer from, Question question) {
+    heard(from, question.claim());
+    shrinkNowAndThen();
+    Claim claim = ownClaim();
+    List<Boolean> pursued = question.keys().stream().map(key -> keepsPursuing(key, from)).toList();
+    return host.read(question.keys()).thenApply(answers -> new Reply(claim, answers, pursued));
+  }
+
+  /** If two nodes ask each other about one key, a fixed one of them gives way and asks again. */
+  private boolean keepsPursuing(CallKey key, Peer asker) {
+    if (inquiries.containsKey(key) && asker.incarnation() > rpc.self().incarnation()) {
+      inquiries.get(key).forEach(inquiry -> inquiry.overtaken = true);
+      return false;
+    }
+    return host.pursued().contains(key);
+  }
+
+  private void shrinkNowAndThen() {
+    long now = System.nanoTime();
+    if (now - shrunkAtNanos > SHRINK_EVERY_NANOS) {
+      shrunkAtNanos = now;
+      BitSet pursued = new BitSet();
+      host.pursued().forEach(key -> pursued.set(key.shard()));
+      own.shrink(host.ownedShards(), pursued, host.uploadedAtNanos());
+    }
+  }
+
+  private Claim ownClaim() {
+    return new Claim(shelf, ++claims, Longs.asList(own.shards().toLongArray()));
+  }
+
+  private Set<Peer> otherWorkers() {
+    return membership.members().stream()
+        .filter(member -> member.role() == Member.Role.WORKER)
+        .map(Member::peer)
+        .filter(peer -> !peer.equals(rpc.self()))
+        .collect(Collectors.toSet());
+  }
+
+  private void tellSoon() {
+    untold = true;
+    flusher.soon(this);
+  }
+
+  @Override
+  public void flush() {
+    if (untold && !own.shards().isEmpty()) {
+      Claim claim = ownClaim();
+      otherWorkers().stream().filter(told::add).forEach(peer -> rpc.call(peer, CLAIM, claim));
+    }
+    untold = false;
+    rivals.forEach(
+        (peer, rival) -> {
+          List<Inquiry> due = rival.unsent;
+          rival.unsent = new ArrayList<>();
+          Lists.partition(due, KEYS_PER_REQUEST).forEach(some -> send(peer, rival, some));
+        });
+  }
+
+  private void send(Peer peer, Rival rival, List<Inquiry> some) {
+    List<CallKey> keys = some.stream().map(inquiry -> inquiry.lookup.key()).toList();
+    rpc.call(peer, ASK, new Question(ownClaim(), keys))
+        .whenCompleteAsync(
+            (reply, failure) -> {
+              if (failure != null) {
+                if (rival == rivals.get(peer)) {
+                  lose(peer);
+                }
+                some.forEach(Inquiry::lostRival);
+                return;
+              }
+              settle(peer, rival, reply.claim());
+              for (int i = 0; i < some.size(); i++) {
+                some.get(i).replied(reply.answers().get(i), reply.pursued().get(i));
+              }
+            },
+            loop);
+  }
+
+  /** Stops asking about the shards that a rival has given up, once they are loaded. */
+  private void settle(Peer peer, Rival rival, Claim claim) {
+    boolean isLatest = claim.number() > rival.lastClaim;
+    if (rival != rivals.get(peer) || !isLatest) {
+      return;
+    }
+    heard(peer, claim);
+    BitSet givenUp = SegmentLoader.missing(rival.shards, claim.shards());
+    if (rival.settling != null || givenUp.isEmpty()) {
+      return;
+    }
+    rival.settling = givenUp;
+    host.load((BitSet) givenUp.clone())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              rival.settling = null;
+              if (failure == null) {
+                rival.shards.andNot(givenUp);
+                recount();
+              }
+            },
+            loop);
+  }
+
+  /** Whatever it has uploaded is found in the store. */
+  private void lose(Peer peer) {
+    if (rivals.remove(peer) instanceof Rival rival) {
+      host.unload(rival.shards);
+      recount();
+      rival.unsent.forEach(Inquiry::lostRival);
+    }
+  }
+
+  private void recount() {
+    contested.clear();
+    rivals.values().forEach(rival -> contested.or(rival.shards));
+  }
+
+  /** One look-up's rounds of questions to the rivals that claim its shard. */
+  private final class Inquiry {
+    private final Lookup lookup;
+    private final boolean certain;
+    private final Runnable again;
+    private @Nullable Stored newest;
+    private long firstWaitNanos;
+    private boolean waited;
+    private int awaited;
+    private boolean overtaken;
+    private boolean lost;
+
+    Inquiry(Lookup lookup, @Nullable Stored found, boolean certain, Runnable again) {
+      this.lookup = lookup;
+      this.newest = found;
+      this.certain = certain;
+      this.again = again;
+    }
+
+    void ask() {
+      overtaken = false;
+      for (Rival rival : rivals.values()) {
+        if (rival.shards.get(lookup.key().shard())) {
+          rival.unsent.add(this);
+          awaited++;
+        }
+      }
+      if (awaited == 0) {
+        startOver();
+      } else {
+        flusher.soon(Rivals.this);
+      }
+    }
+
+    void lostRival() {
+      lost = true;
+      replied(null, false);
+    }
+
+    void replied(@Nullable Stored theirs, boolean pursued) {
+      if (theirs != null && (newest == null || theirs.storedAtMillis() > newest.storedAtMillis())) {
+        newest = theirs;
+      }
+      overtaken |= pursued;
+      if (--awaited > 0) {
+        return;
+      }
+      if (lost) {
+        startOver();
+      } else if (overtaken && (newest == null || !lookup.accepts(newest)) && mayWait()) {
+        lookup.held();
+        loop.schedule(this::ask, ASK_AGAIN_MILLIS, MILLISECONDS);
+      } else {
+        inquiries.remove(lookup.key(), this);
+        answer();
+      }
+    }
+
+    private boolean mayWait() {
+      long now = System.nanoTime();
+      firstWaitNanos = waited ? firstWaitNanos : now;
+      waited = true;
+      return !lookup.needsCertainty()
+          && now - firstWaitNanos
+              < (lookup.isOneOfMany() ? LONGEST_WAIT_NANOS : LONGEST_WAIT_IF_SMALL_NANOS);
+    }
+
+    private void startOver() {
+      inquiries.remove(lookup.key(), this);
+      again.run();
+    }
+
+    void answer() {
+      if (newest == null && !certain) {
+        lookup.unknown();
+      } else {
+        lookup.found(newest);
+      }
+    }
+  }
+}
