@@ -34,7 +34,8 @@ class OutcomesTest extends CallsFixture {
 
   private Statement statement(Cache cache) {
     return statement(
-        new ModelSettings(ModelSettings.ErrorPolicy.ERROR, cache, false, 16, ModelSettings.Budget.UNLIMITED));
+        new ModelSettings(
+            ModelSettings.ErrorPolicy.ERROR, cache, false, 16, ModelSettings.Budget.UNLIMITED));
   }
 
   private List<CompletableFuture<Answer>> send(Statement statement) {
@@ -172,7 +173,8 @@ class OutcomesTest extends CallsFixture {
       startWorker("new");
       assertThatThrownBy(() -> askOnce(Cache.ONLY))
           .cause()
-          .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.IO_ERROR));
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.IO_ERROR));
     } finally {
       store.listingsAllowed.complete(null);
     }

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
 import dev.lanternfish.calls.wire.CallKey;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -110,7 +110,11 @@ public final class AnswerStore implements AutoCloseable {
     }
     upkeep =
         new Upkeep(
-            store, local, () -> loop.execute(() -> shelves.values().forEach(s -> s.gate.unload(Segment.allShards()))));
+            store,
+            local,
+            () ->
+                loop.execute(
+                    () -> shelves.values().forEach(s -> s.gate.unload(Segment.allShards()))));
     forwarder = new Forwarder(rpc, membership, this::keep);
     rpc.handle(
         Loans.OFFER,
@@ -134,7 +138,9 @@ public final class AnswerStore implements AutoCloseable {
                     _ -> share(question.claim().shelf()).rivals.reply(from, question), loop));
   }
 
-  /** Takes a live view of the keys whose calls this node has queued or sent, which others wait for. */
+  /**
+   * Takes a live view of the keys whose calls this node has queued or sent, which others wait for.
+   */
   public void pursues(Set<CallKey> keys) {
     pursued = keys;
   }
@@ -251,7 +257,8 @@ public final class AnswerStore implements AutoCloseable {
       return CompletableFuture.supplyAsync(
           () ->
               local.get(id, keys, System.currentTimeMillis()).stream()
-                  .<@Nullable Stored>map(found -> found instanceof Found.Here here ? here.stored() : null)
+                  .<@Nullable Stored>map(
+                      found -> found instanceof Found.Here here ? here.stored() : null)
                   .toList(),
           disk);
     }
@@ -259,7 +266,9 @@ public final class AnswerStore implements AutoCloseable {
     @Override
     public CompletableFuture<Void> load(BitSet shards) {
       shards.and(ownedShards());
-      return shards.isEmpty() ? CompletableFuture.completedFuture(null) : byGateway.getFirst().loader.load(shards);
+      return shards.isEmpty()
+          ? CompletableFuture.completedFuture(null)
+          : byGateway.getFirst().loader.load(shards);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.StoreException;
 import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
@@ -8,6 +7,7 @@ import dev.lanternfish.cluster.Deal;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.store.StoreException;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;

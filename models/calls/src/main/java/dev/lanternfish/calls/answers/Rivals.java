@@ -1,12 +1,12 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.primitives.Longs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.calls.answers.AnswerStore.Lookup;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
@@ -29,9 +29,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The other workers that buy answers for one shelf. A shard has two buyers after it has moved, while
- * an asker routes around its owner, and when the model has two gateways. The store has their answers
- * only a second later, and never their open requests.
+ * The other workers that buy answers for one shelf. A shard has two buyers after it has moved,
+ * while an asker routes around its owner, and when the model has two gateways. The store has their
+ * answers only a second later, and never their open requests.
  *
  * <p>So each worker tells the others in which shards it buys. A look-up in a shard that another has
  * claimed asks that one too, takes the newest answer, and waits for a call that is under way there.
@@ -155,7 +155,9 @@ final class Rivals implements Flusher.Flushable {
   void membersChanged() {
     Set<Peer> workers = otherWorkers();
     told.retainAll(workers);
-    List.copyOf(rivals.keySet()).stream().filter(peer -> !workers.contains(peer)).forEach(this::lose);
+    List.copyOf(rivals.keySet()).stream()
+        .filter(peer -> !workers.contains(peer))
+        .forEach(this::lose);
     tellSoon();
   }
 

@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.StoreException;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.answers.AnswerIndex.Addition;
 import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

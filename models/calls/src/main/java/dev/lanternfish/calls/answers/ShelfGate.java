@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.calls.answers.AnswerStore.Lookup;
-import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.net.Peer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;

@@ -1,12 +1,10 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.answers.Shelf;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.batch.Call;
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
@@ -14,6 +12,8 @@ import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;

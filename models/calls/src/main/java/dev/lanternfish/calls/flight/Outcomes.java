@@ -283,7 +283,11 @@ final class Outcomes implements Flusher.Flushable {
       storage.put(
           shelf,
           keyBefore(key, next),
-          new Stored(seen.storedAtMillis(), loop.epochMillis() + GRACE_MILLIS, seen.writer(), seen.value()));
+          new Stored(
+              seen.storedAtMillis(),
+              loop.epochMillis() + GRACE_MILLIS,
+              seen.writer(),
+              seen.value()));
     }
   }
 

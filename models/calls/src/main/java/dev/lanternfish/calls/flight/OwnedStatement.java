@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.flight;
 
-import com.google.common.collect.Multimap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Multimap;
 import dev.lanternfish.calls.batch.RemoteModel;
 import dev.lanternfish.calls.batch.SiteQueue;
 import dev.lanternfish.calls.send.Senders;

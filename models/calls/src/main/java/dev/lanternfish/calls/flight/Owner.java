@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.flight;
 
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.LinkedHashMultimap;
 import dev.lanternfish.calls.batch.RemoteModel;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
@@ -58,7 +58,7 @@ public final class Owner {
             loop,
             flusher,
             resources.storage(),
- LinkedHashMultimap.create(),
+            LinkedHashMultimap.create(),
             new Senders(loop, cluster, resources.transmitters()),
             cluster.membership(),
             model ->

@@ -17,10 +17,14 @@ final class Replaced {
   void note(Shelf shelf, Stored stored) {
     byShelf = new HashMap<>(byShelf);
     byShelf.merge(
-        shelf.id(), stored, (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
+        shelf.id(),
+        stored,
+        (one, other) -> one.storedAtMillis() > other.storedAtMillis() ? one : other);
   }
 
   long bytes() {
-    return byShelf.isEmpty() ? 0 : byShelf.values().stream().mapToLong(stored -> stored.value().length).sum();
+    return byShelf.isEmpty()
+        ? 0
+        : byShelf.values().stream().mapToLong(stored -> stored.value().length).sum();
   }
 }

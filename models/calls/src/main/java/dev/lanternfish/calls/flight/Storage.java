@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.flight;
 
-import java.util.Set;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.Shelf;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.store.ObjectStore;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The kept answers, as {@link AnswerStore} describes them. A look-up sees every earlier put. */

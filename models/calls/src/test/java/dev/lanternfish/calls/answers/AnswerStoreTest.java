@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.net.Peer;
-import java.util.ArrayList;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static dev.lanternfish.calls.answers.Samples.SHELF;
@@ -10,12 +8,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import dev.lanternfish.net.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;

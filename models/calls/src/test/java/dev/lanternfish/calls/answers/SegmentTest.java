@@ -240,9 +240,7 @@ class SegmentTest {
   }
 
   private void load(LocalAnswers local, BitSet shards) {
-    new SegmentLoader(store, local, SHELF, new SegmentListing(store, SHELF))
-        .load(shards)
-        .join();
+    new SegmentLoader(store, local, SHELF, new SegmentListing(store, SHELF)).load(shards).join();
   }
 
   private List<Entry> upload(List<Entry> entries) {

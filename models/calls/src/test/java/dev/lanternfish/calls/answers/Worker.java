@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import static dev.lanternfish.calls.answers.Samples.SHELF;
 
 import dev.lanternfish.calls.wire.CallKey;
@@ -22,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** An answer store with a loop and a port of its own. It owns every shard unless told otherwise. */
 final class Worker implements Membership, AutoCloseable {

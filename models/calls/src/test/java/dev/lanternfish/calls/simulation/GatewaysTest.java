@@ -1,10 +1,10 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.calls.answers.Stored;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.calls.answers.Shelf;
+import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
