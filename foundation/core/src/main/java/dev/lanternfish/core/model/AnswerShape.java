@@ -14,7 +14,6 @@ import java.nio.FloatBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +70,7 @@ public sealed interface AnswerShape {
     @Override
     public boolean isAnswer(byte[] stored) {
       String text = new String(stored, UTF_8);
-      return !text.isBlank() && Thoughts.without(text, Set.of()).equals(text);
+      return !text.isBlank() && Thoughts.CERTAIN.without(text).equals(text);
     }
   }
 

@@ -85,8 +85,10 @@ final class Blame {
 
   /** A failure that says nothing about the inputs. */
   void delay(List<Call> batch, Duration retryAfter) {
-    List<Call> idle = idle(batch);
-    rest(idle, retryAfter, 0);
+    rest(idle(batch), retryAfter, 0);
+  }
+
+  private void cutShortIfLong(List<Call> idle, Duration retryAfter) {
     if (retryAfter.toNanos() > LONGEST_BLIND_WAIT && !idle.isEmpty()) {
       Delayed wait = new Delayed(idle, evidence.periodOf(loop.nanos()));
       loop.schedule(
@@ -107,6 +109,7 @@ final class Blame {
   /** The retry queues for a permit like any other request, so retries cannot make a storm. */
   private void rest(List<Call> idle, Duration retryAfter, int doublings) {
     idle.forEach(call -> calls.move(call, Call.State.RESTING));
+    cutShortIfLong(idle, retryAfter);
     long longest = FIRST_REST << doublings;
     long nanos = retryAfter.toNanos() + loop.random().nextLong(longest / 2, longest);
     loop.schedule(

@@ -96,6 +96,9 @@ public abstract class Call extends Chain.Element<Call> {
   /** Finds out whether an earlier run of any statement failed for this input. */
   protected abstract void findEarlierFailure(Consumer<Boolean> found);
 
+  /** Leaves word for later statements that this input has failed. */
+  protected abstract void markFailed();
+
   protected abstract void failed(Result.Failure failure);
 
   /** Its site has ended. */

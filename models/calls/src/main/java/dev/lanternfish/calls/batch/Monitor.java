@@ -142,16 +142,16 @@ final class Monitor {
   }
 
   /**
-   * A site whose rows all fail is spared only if they may have failed before without leaving a
-   * mark, and a probe gets an answer now. Rows that have a mark put no site in doubt.
+   * A site whose rows all fail is spared if it may have met a burst of bad rows, or old ones that
+   * have no mark, and a probe gets an answer now. Rows that have a mark put no site in doubt.
    */
-  void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> mayHaveUnmarkedFailures) {
+  void doubt(boolean inDoubt, Consumer<Consumer<Boolean>> mayBeSpared) {
     if (!inDoubt) {
       check = Health.Check.NONE;
       awaitsValue = false;
     } else if (check == Health.Check.NONE && evidence.failedInARow() > 0) {
       check = Health.Check.RUNNING;
-      mayHaveUnmarkedFailures.accept(
+      mayBeSpared.accept(
           found -> {
             if (check == Health.Check.RUNNING) {
               awaitsValue = found;

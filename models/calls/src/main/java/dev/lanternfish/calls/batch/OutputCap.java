@@ -3,7 +3,7 @@ package dev.lanternfish.calls.batch;
 /**
  * The cap on one call's answer. One that we chose may be too small for the answer, or too large for
  * the model, and neither is the row's fault. So a refusal halves it, down to a least that each
- * cut-off raises. A row is judged only under a cap that cannot be bettered.
+ * cut-off raises. Only a refusal of every cap in turn counts against the row.
  */
 final class OutputCap {
   private boolean mayBeLearned = true;
@@ -35,9 +35,10 @@ final class OutputCap {
     halvings = 0;
   }
 
-  /** Says whether there is a lower cap to try. */
+  /** Says whether there is a lower cap to try. If not, the next round starts from the top. */
   boolean tryLower(int least, int full) {
     if (within(least, full) == lowest(least, full)) {
+      halvings = 0;
       return false;
     }
     mayBeLearned = false;

@@ -45,17 +45,15 @@ final class Packer {
   }
 
   /**
-   * Its cap is the least that a row is refused under, unless it must get a whole answer.
-   *
    * @param bytes how long its text must be at least
    */
-  Batch probe(Prompt prompt, int bytes, boolean needsValue) {
+  Batch probe(Prompt prompt, int bytes, boolean atFullCap) {
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
     Load load =
         tokens
             .load(prompt, 1, length, false)
-            .cappedAt(needsValue ? fullCap : prompt.leastCap(length));
+            .cappedAt(atFullCap ? fullCap : prompt.leastCap(length));
     return new Batch(List.of(), length, prompt, load, fullCap, Tally.Purpose.RETRY, listener);
   }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.batch;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.lanternfish.calls.spending.Tally;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -134,19 +135,16 @@ final class Replies {
     }
   }
 
-  /** A gateway that names a wait expects to take the request then. */
+  /** A gateway that names a wait may be a limiter, whatever its status. */
   private void faulted(Batch batch, Outcome.Transient fault, long now) {
     monitor.faulted(batch, fault.cause(), fault.detail(), now);
-    if (!fault.retryAfter().isZero()) {
-      turnedAway(batch, fault.cause(), fault.retryAfter(), now);
-      return;
-    }
     String message = "the call kept failing while others were answered: " + fault.cause();
+    boolean limited = fault.overloaded() || !fault.retryAfter().isZero();
     var charge =
         new Charge(
             new Result.Failure(Reason.ATTEMPTS_USED_UP, message),
-            fault.overloaded() ? Charge.Kind.OVERLOAD : Charge.Kind.FAULT);
-    suspect(batch, charge, fault.cause(), Duration.ZERO, now);
+            limited ? Charge.Kind.OVERLOAD : Charge.Kind.FAULT);
+    suspect(batch, charge, fault.cause(), fault.retryAfter(), now);
   }
 
   private void refused(Batch batch, String cause, String detail, Charge.Kind kind, long now) {
@@ -166,7 +164,7 @@ final class Replies {
       return;
     }
     if (charge.mayBeForSize() && now < batch.calls.getFirst().clearedUntil) {
-      turnedAway(batch, cause, PAUSE_OF_A_CLEARED_ROW, now);
+      turnedAway(batch, cause, Comparators.max(retryAfter, PAUSE_OF_A_CLEARED_ROW), now);
     } else {
       monitor.rowsSuspected();
       blame.suspect(batch.calls, charge, retryAfter, now);
@@ -222,6 +220,7 @@ final class Replies {
       switch (answered.results().get(i)) {
         case Result.Value value -> {
           monitor.gotValue(requireNonNull(call.askedIn));
+          verdicts.valueBought();
           if (call.split != null) {
             call.split.answered();
           }

@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.batch;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -65,7 +64,6 @@ public final class SiteQueue {
   private final Model model;
   private final Tally tally;
   private final Sender sender;
-  private final RemoteModel remote;
   private final RemoteModel.Habits habits;
   private final Host host;
   private final Calls calls = new Calls();
@@ -79,13 +77,10 @@ public final class SiteQueue {
   private final CheckedPacks packs;
   private final Packer packer;
   private final Replies replies;
-  private @Nullable Prompt latestPrompt;
-
-  /** For probes. Arguments that vary by row can be what is refused, so one that worked is best. */
-  private @Nullable Prompt workingPrompt;
-
+  private final Probes probes;
   private int openProbes;
   private int replacing;
+  private boolean hasStoredValues;
   private boolean closed;
 
   public SiteQueue(
@@ -93,7 +88,6 @@ public final class SiteQueue {
     this.loop = loop;
     this.account = account;
     this.sender = sender;
-    this.remote = remote;
     this.host = host;
     model = site.model();
     tally = account.tally(site);
@@ -104,6 +98,7 @@ public final class SiteQueue {
     stragglers = new Stragglers(tally);
     packs = new CheckedPacks(site, remote, account, loop.random());
     packer = new Packer(model, remote, tokens, packs, account, requests);
+    probes = new Probes(model, remote, packer, loop.random());
     replies =
         new Replies(
             tally,
@@ -120,12 +115,14 @@ public final class SiteQueue {
     sender.add(requests);
   }
 
-  /** The question is nearly always that of the call before. */
   public Prompt prompt(Question question) {
-    if (latestPrompt == null || !latestPrompt.question().equals(question)) {
-      latestPrompt = remote.prompt(model, question);
-    }
-    return latestPrompt;
+    return probes.promptOf(question);
+  }
+
+  /** The call had a stored answer. */
+  public void foundValue(Call call) {
+    hasStoredValues = true;
+    probes.hasAnswer(call.prompt);
   }
 
   /** How many calls wait to be sent. */
@@ -191,9 +188,17 @@ public final class SiteQueue {
 
   /** The ledger has spoken, or the lease has become valid. */
   public void resume() {
-    monitor.doubt(tally.isInDoubt(), found -> host.mayHaveUnmarkedFailures(probePrompt(), found));
+    monitor.doubt(tally.isInDoubt(), this::mayBeSpared);
     passOnFailures();
     offer(loop.nanos());
+  }
+
+  private void mayBeSpared(Consumer<Boolean> found) {
+    if (verdicts.hasBoughtValues()) {
+      found.accept(true);
+    } else {
+      host.mayHaveUnmarkedFailures(probes.sitePrompt(), found);
+    }
   }
 
   /** A job may end with these rows, and its ledger must then know the site's standing. */
@@ -205,7 +210,7 @@ public final class SiteQueue {
   }
 
   private void findEarlierAnswers(Consumer<Boolean> found) {
-    host.findEarlierAnswers(probePrompt(), found);
+    host.findEarlierAnswers(probes.sitePrompt(), found);
   }
 
   /**
@@ -252,10 +257,6 @@ public final class SiteQueue {
     if (!closed && (backlog() > 0 || !stragglers.due.isEmpty() || isProbeDue(now))) {
       sender.offer(requests);
     }
-  }
-
-  private Prompt probePrompt() {
-    return requireNonNull(workingPrompt == null ? latestPrompt : workingPrompt);
   }
 
   /** A probe goes when no row can show that the model works, and none that is open soon will. */
@@ -328,7 +329,8 @@ public final class SiteQueue {
     }
     Batch batch = packer.pack(calls.queued, purposeOf(first), heaviest);
     long weight = packer.weight(batch.load());
-    if (weight > heaviest && isOverWholeLimit(batch, heaviest)) {
+    if (weight > heaviest && isOverWholeLimit(batch)) {
+      noteAsked(first, now);
       verdicts.fail(first, OVER_THE_TOKEN_LIMIT);
       return null;
     }
@@ -341,12 +343,20 @@ public final class SiteQueue {
     return batch;
   }
 
-  /** Whether the text alone passes a minute's tokens, under a limit that other requests fit in. */
-  private boolean isOverWholeLimit(Batch batch, long heaviest) {
+  /** Whether the text alone passes a minute's tokens, where the site's other rows have answers. */
+  private boolean isOverWholeLimit(Batch batch) {
     long limit = model.gateway().quota().tokensPerMinute();
     return limit != Quota.NONE
         && batch.load().nominalInput() > limit
-        && packer.weight(packer.probe(batch.prompt(), 0, false).load()) <= heaviest;
+        && (hasStoredValues || verdicts.hasBoughtValues());
+  }
+
+  private void noteAsked(Call call, long now) {
+    if (call.askedIn == null) {
+      call.askedIn = evidence.periodOf(now);
+      evidence.asked(call.askedIn);
+      stragglers.askedFirstAt(now);
+    }
   }
 
   private Tally.Purpose purposeOf(Call first) {
@@ -376,12 +386,8 @@ public final class SiteQueue {
     @Override
     public @Nullable Request next(long now, long heaviest) {
       if (isProbeDue(now)) {
-        Batch probe =
-            packer.probe(
-                probePrompt(),
-                monitor.breaker.isOpen() ? 0 : blame.controlBytes(),
-                monitor.awaitsValue());
-        probe.nonce = loop.random().nextLong();
+        int bytes = monitor.breaker.isOpen() ? 0 : blame.controlBytes();
+        Batch probe = probes.next(bytes, monitor.awaitsValue());
         if (packer.weight(probe.load()) <= heaviest) {
           return probe;
         }
@@ -417,11 +423,7 @@ public final class SiteQueue {
           call.hedges++;
           stragglers.due.remove(call);
         }
-        if (call.askedIn == null) {
-          call.askedIn = period;
-          evidence.asked(period);
-          stragglers.askedFirstAt(now);
-        }
+        noteAsked(call, now);
       }
     }
 
@@ -433,7 +435,7 @@ public final class SiteQueue {
       if (batch.isInherited()) {
         Replies.inherited(batch, outcome);
       } else {
-        workingPrompt = answered ? batch.prompt() : workingPrompt;
+        probes.ended(batch, outcome);
         replies.ended(batch, outcome, now);
       }
     }

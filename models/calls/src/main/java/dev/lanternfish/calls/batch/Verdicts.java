@@ -3,6 +3,7 @@ package dev.lanternfish.calls.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.EvictingQueue;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Chunking;
 import dev.lanternfish.core.model.ModelFunction;
@@ -10,15 +11,23 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
 
 /** One site's failed rows. Each waits until the ledger has seen that they are not all failing. */
 final class Verdicts {
+  private static final int MOST_UNMARKED = 10_000;
+
   private record Verdict(Call call, Result.Failure failure) {}
 
   private final Calls calls;
   private final Evidence evidence;
   private final Runnable onChange;
   private final Deque<Verdict> unheard = new ArrayDeque<>();
+
+  /** Failures come back before the first answer does. */
+  private final Queue<Call> unmarked = EvictingQueue.create(MOST_UNMARKED);
+
+  private boolean hasBoughtValues;
   private long failedRows;
   private boolean allCutOff = true;
   private String lastFailure = "";
@@ -37,13 +46,16 @@ final class Verdicts {
         && Chunking.canBeHalved(new String(call.text(), UTF_8));
   }
 
-  /** A row that failed for an earlier statement too says nothing against this one's question. */
+  /**
+   * A row that failed for an earlier statement too says nothing against this one's question. It is
+   * known by a mark, which only a run that buys answers leaves: a hopeless one would excuse itself.
+   */
   void fail(Call call, Result.Failure failure) {
     if (call.state == Call.State.FAILED || call.state == Call.State.DONE) {
       return;
     }
     calls.move(call, Call.State.FAILED);
-    if (call.askedIn == null || willBeHalved(call, failure)) {
+    if (willBeHalved(call, failure)) {
       add(call, failure);
       return;
     }
@@ -54,8 +66,24 @@ final class Verdicts {
           } else {
             evidence.rowFailed(requireNonNull(call.askedIn));
           }
+          if (found || hasBoughtValues) {
+            call.markFailed();
+          } else {
+            unmarked.add(call);
+          }
           add(call, failure);
         });
+  }
+
+  void valueBought() {
+    hasBoughtValues = true;
+    while (unmarked.poll() instanceof Call failed) {
+      failed.markFailed();
+    }
+  }
+
+  boolean hasBoughtValues() {
+    return hasBoughtValues;
   }
 
   private void add(Call call, Result.Failure failure) {

@@ -164,7 +164,6 @@ final class Flight {
   final class Interest extends Call implements Outcomes.Reader {
     private final Site site;
     private final Chain<Waiter> waiters = new Chain<>();
-    private boolean failedBefore;
 
     private Interest(Site site, Prompt prompt) {
       super(prompt);
@@ -215,6 +214,9 @@ final class Flight {
     @Override
     public void found(Result result, Frame.Source source) {
       if (state() == State.NEW) {
+        if (result instanceof Result.Value) {
+          site.queue().foundValue(this);
+        }
         deliver(result, source);
         moveOn();
       }
@@ -366,22 +368,17 @@ final class Flight {
 
     @Override
     protected void findEarlierFailure(Consumer<Boolean> found) {
-      site.outcomes()
-          .findEarlierFailure(
-              key,
-              marked -> {
-                failedBefore = marked;
-                found.accept(marked);
-              });
+      site.outcomes().findEarlierFailure(key, found);
     }
 
-    /** Only a question that has had answers shows that a failure is the row's own. */
+    @Override
+    protected void markFailed() {
+      site.outcomes().markFailed(key);
+    }
+
     @Override
     protected void failed(Result.Failure failure) {
       site.outcomes().store(key, prompt().question(), failure);
-      if (failedBefore || precedent().exists()) {
-        site.outcomes().markFailed(key);
-      }
       for (Interest interest : List.copyOf(interests)) {
         if (interest.site.share() == site.share()
             && interest.prompt().question().equals(prompt().question())) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -237,5 +238,90 @@ class GoodRowsTest extends Simulated {
     gateway.refusalWords = "Too many inputs.";
     gateway.mostInputs = 2;
     world.job(rows("row", 100)).with(run -> run.packRows = 16).finish().assertRight();
+  }
+
+  /** It needs 400 tokens to think in, and its gateway refuses what it would cut off. */
+  private void reasonBehindAGatewayThatRefusesCutOffs(ToIntFunction<Service.Arrival> otherwise) {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.thought = "<think>Hm.</think>";
+    world.query(List.of("CUTOFF")).finish();
+    gateway.rule = request -> request.cap < 400 ? 400 : otherwise.applyAsInt(request);
+  }
+
+  @Test
+  void aProbeHasTheRoomToReasonThatRowsHave() {
+    reasonBehindAGatewayThatRefusesCutOffs(_ -> 200);
+    world.query(List.of("row", "HTTP400")).finish().assertRight();
+  }
+
+  @Test
+  void aSpellOfRefusalsLowersNoCapForGood() {
+    AtomicInteger refusals = new AtomicInteger(300);
+    reasonBehindAGatewayThatRefusesCutOffs(_ -> refusals.getAndDecrement() > 0 ? 403 : 200);
+    world.job(rows("row", 2000)).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP500", "HTTP503"})
+  void aTextThatAloneDrawsAFaultWithRetryAfterFailsOnlyItsRow(String bad) {
+    gateway.retryAfter = Duration.ofSeconds(1);
+    world.query(with(rows("row", 200), bad + LONG_TEXT)).finish().assertRight();
+  }
+
+  @Test
+  void textsThatAServerFindsTooLargeHoldUpNoOthers() {
+    start(1, new Quota(100, 0, 0, 0));
+    gateway.refusalWords = "input (9000 tokens) is too large to process";
+    gateway.tailShare = 0.02;
+    List<String> texts =
+        IntStream.range(0, 2000).mapToObj(i -> (i % 100 == 0 ? "HTTP500 " : "row ") + i).toList();
+    assertThat(world.job(texts).finish().assertRight().seconds).isLessThan(75);
+  }
+
+  @Test
+  void rowsThatFailedBeforeTheFirstAnswerMayFailAgain() {
+    List<String> texts =
+        IntStream.range(0, 1000).mapToObj(i -> (i % 5 == 0 ? "REFUSED " : "row ") + i).toList();
+    gateway.slowdown = request -> request.texts.getFirst().startsWith("row") ? 4 : 0;
+    world.job(texts).finish().assertRight();
+    world.job(texts.stream().filter(Service::isBad).toList()).finish().assertRight();
+  }
+
+  @Test
+  void aBurstOfBadRowsAmongAnswersFailsOnlyThose() {
+    List<String> texts =
+        IntStream.range(0, 6000).mapToObj(i -> (i / 1000 == 3 ? "REFUSED " : "row ") + i).toList();
+    world.job(texts).with(run -> run.window = 200).finish().assertRight();
+  }
+
+  @Test
+  void aHopelessJobIsNotExcusedByBeingRunAgain() {
+    world.job(rows("row", 500)).finish().assertRight();
+    List<String> texts = with(rows("REFUSED", 500), rows("row", 500).toArray(String[]::new));
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(world.job(texts).with(run -> run.window = 20).finish().error)
+          .hasMessageContaining("inputs in a row failed");
+    }
+  }
+
+  @Test
+  void aTokenLimitThatIsTooLowForEveryTextOnlyDelaysThem() {
+    start(1, new Quota(0, 0, 1000, 0));
+    world.query(List.of("row")).finish().assertRight();
+    Run job = world.job(rows(LONG_TEXT, 50)).start();
+    world.time.run(60);
+    world.quota().quota = new Quota(0, 0, 1_000_000, 0);
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aRowWhoseOwnQuestionIsFilteredFailsAlone() {
+    gateway.refusalWords = "content_filter";
+    gateway.rule = request -> request.instruction.contains("Klingon") ? 400 : 200;
+    Run job = world.job(List.of("row")).start();
+    var site = new CallSite(1, ModelFunction.TRANSLATE, job.site(0).model());
+    var filtered = job.caller.ask(site, List.of(Slices.utf8Slice("row"), "Klingon"), 0);
+    job.awaits(filtered).finish();
+    assertThat(filtered.join()).isInstanceOf(Answer.RowFailure.class);
   }
 }

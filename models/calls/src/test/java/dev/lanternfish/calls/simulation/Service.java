@@ -90,6 +90,9 @@ final class Service {
   /** The share of answers that have no content and no finish reason. */
   double blankShare;
 
+  /** The seconds that a reply takes beyond its usual time. */
+  ToIntFunction<Arrival> slowdown = _ -> 0;
+
   /** What the model writes before each answer. */
   String thought = "";
 
@@ -274,7 +277,7 @@ final class Service {
               listener.replied(new Reply(arrival.status, retryAfter, false, body));
             }
           },
-          latency(arrival));
+          latency(arrival) + Timeline.nanos(slowdown.applyAsInt(arrival)));
       return () -> {
         if (end(connection, listener)) {
           listener.released();

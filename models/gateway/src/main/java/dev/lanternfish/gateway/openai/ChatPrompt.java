@@ -1,7 +1,5 @@
 package dev.lanternfish.gateway.openai;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
@@ -17,7 +15,6 @@ import dev.lanternfish.gateway.provider.Usage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes chat requests, and adapts them to the model. Texts are never decoded. */
@@ -142,14 +139,14 @@ final class ChatPrompt implements Prompt {
     int replyBytes = Math.clamp((long) cap * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
     return new Encoded(
         new Post("chat/completions", body, replyBytes),
-        new Sent(wording, texts.size(), cap, inputTokens(texts.size(), textBytes), markers(texts)));
+        new Sent(
+            wording, texts.size(), cap, inputTokens(texts.size(), textBytes), thoughts(texts)));
   }
 
   /** Only prose can start with what looks like a thought. Other answers are JSON. */
-  private Set<Thoughts.Marker> markers(List<byte[]> texts) {
+  private Thoughts thoughts(List<byte[]> texts) {
     boolean prose = texts.size() == 1 && shape instanceof AnswerShape.Text;
-    return Thoughts.markersNotIn(
-        prose ? List.of(question.instruction().getBytes(UTF_8), texts.getFirst()) : List.of());
+    return prose ? Thoughts.inAnswerTo(question.instruction(), texts.getFirst()) : Thoughts.ALL;
   }
 
   private void write(JsonGenerator json, Wording wording, List<byte[]> texts, int cap)
@@ -216,14 +213,14 @@ final class ChatPrompt implements Prompt {
     private final int rows;
     private final int cap;
     private final long inputTokens;
-    private final Set<Thoughts.Marker> markers;
+    private final Thoughts thoughts;
     private final Wording wording;
     private final boolean shapeOmitted;
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(Wording wording, int rows, int cap, long inputTokens, Set<Thoughts.Marker> markers) {
-      this.markers = markers;
+    Sent(Wording wording, int rows, int cap, long inputTokens, Thoughts thoughts) {
+      this.thoughts = thoughts;
       this.rows = rows;
       this.cap = cap;
       this.inputTokens = inputTokens;
@@ -235,7 +232,7 @@ final class ChatPrompt implements Prompt {
     public Outcome decode(Reply reply) {
       var body = Bodies.parse(reply.body());
       Completion completion =
-          reply.status() == 200 ? Completion.of(body, cap, inputTokens, markers) : null;
+          reply.status() == 200 ? Completion.of(body, cap, inputTokens, thoughts) : null;
       if (completion == null) {
         return refused(new Refusal(model, reply, body));
       }

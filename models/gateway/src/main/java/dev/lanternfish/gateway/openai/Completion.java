@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.model.Thoughts;
 import dev.lanternfish.gateway.provider.Usage;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +35,14 @@ record Completion(String content, Ending ending, boolean reasoned, Usage usage, 
       Pattern.compile("error|abort|cancel|fail|time_?out|insufficient|malformed|interrupt");
 
   /** Null if the body holds no message. */
-  static @Nullable Completion of(
-      JsonNode body, int cap, long estimatedInput, Set<Thoughts.Marker> markers) {
+  static @Nullable Completion of(JsonNode body, int cap, long estimatedInput, Thoughts thoughts) {
     JsonNode choice = body.path("choices").path(0);
     JsonNode message = choice.path("message");
     if (!choice.isObject() || choice.hasNonNull("error") || body.path("error").isObject()) {
       return null;
     }
     String written = text(message.path("content"));
-    String content = Thoughts.without(written, markers);
+    String content = thoughts.without(written);
     int thoughtLength =
         message.path("reasoning_content").asText("").length()
             + message.path("reasoning").asText("").length();

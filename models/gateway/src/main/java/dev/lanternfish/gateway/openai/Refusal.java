@@ -33,6 +33,10 @@ final class Refusal {
           "context[_ ](length|size|window|limit)|max_tokens_per_request|string_above_max_length"
               + "|(input|prompt)( \\(\\d+ tokens\\))? is too (long|large)|longer than the m"
               + "|too many tokens");
+
+  /** What llama.cpp tells every running request once they fill its context together. */
+  private static final Pattern CROWDED = Pattern.compile("context size has been exceeded");
+
   private static final Pattern FILTERED =
       Pattern.compile("content[_ ](filter|policy|management)|invalid_prompt|was filtered");
   private static final Pattern TOO_MANY_INPUTS =
@@ -122,7 +126,7 @@ final class Refusal {
     if (!isError) {
       return Bodies.MALFORMED;
     }
-    if (status == 402 && !reply.retryAfter().isZero()) {
+    if (status == 402 && !reply.retryAfter().isZero() && !NO_CREDIT.matcher(kind).find()) {
       // A limit on the spending in flight, which passes.
       return passing();
     }
@@ -186,7 +190,8 @@ final class Refusal {
 
   private Outcome badInput(Reason reason, String what) {
     return new Outcome.BadInput(
-        new Result.Failure(reason, what + " (" + summary + ")"), status >= 500);
+        new Result.Failure(reason, what + " (" + summary + ")"),
+        status == 500 && CROWDED.matcher(words).find());
   }
 
   private Outcome fatal(String what) {

@@ -30,7 +30,7 @@ public sealed interface Outcome {
   /**
    * The gateway says that an input is too long or is filtered.
    *
-   * @param mayBeCrowded whether it is a server's fault, as when open requests share one context
+   * @param mayBeCrowded whether the open requests may have filled one context together
    */
   record BadInput(Result.Failure failure, boolean mayBeCrowded) implements Outcome {}
 

@@ -240,4 +240,16 @@ class RealRepliesTest extends ProviderFixture {
         .containsExactly(text);
     assertThat(summarize.question().shape().isAnswer(texts(text).getFirst())).isTrue();
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'It said </think> at me.', 'Ann\n</think>\n\n'",
+    "'It said\n</think>\nat me.', 'Ann\n</think>\n\n'",
+    "'It said <thinking> at me.', '<thinking>Ann</thinking>'",
+    "'<thinking>It</thinking> said.', '<thinking>Ann</thinking>'"
+  })
+  void aTextThatQuotesAMarkerDoesNotExposeTheModelsThought(String text, String thought) {
+    assertThat(values(summarize, answer(summarize, texts(text), thought + text)))
+        .containsExactly(text);
+  }
 }
