@@ -13,6 +13,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.DeferCalls;
 import dev.lanternfish.planner.calls.LiftCalls;
+import dev.lanternfish.planner.calls.NameTestedSamples;
 import dev.lanternfish.planner.calls.OrderLabelLists;
 import dev.lanternfish.planner.calls.PaceCalls;
 import dev.lanternfish.planner.calls.RaiseCostlyExists;
@@ -195,7 +196,8 @@ public final class Planner {
         everywhere(PushDownLimits::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         everywhere(SubqueriesToJoins::apply),
-        OrderLabelLists::apply,
+        everywhere(NameTestedSamples::apply),
+        rel -> OrderLabelLists.apply(rel, outputs),
         prune,
         everywhere(PushDownFilters::apply),
         everywhere(new SubqueryByRow(estimator)::apply),

@@ -9,6 +9,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.SchemaStatement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,9 +58,9 @@ public final class Binder {
     return StatementBinder.settleView(catalog, context, sql);
   }
 
-  /** Likewise for a function, which must be valid. Its defaults are settled too. */
-  public SettledFunction settleFunction(QualifiedName name, FunctionDefinition function) {
-    return StatementBinder.settleFunction(catalog, context, name, function);
+  /** Likewise for a function's defaults, and its body unless that is quoted. It must be valid. */
+  public SettledFunction settleFunction(SchemaStatement.CreateFunction create) {
+    return StatementBinder.settleFunction(catalog, context, create);
   }
 
   /** Likewise for a column's default. Fails unless it is a valid expression that fits the type. */

@@ -14,17 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class Backtracker {
   private static final long STEPS_PER_CHARACTER = 2000;
 
+  /**
+   * Matches the empty text. A lookbehind, and the search for a start, step by code points only if
+   * the pattern's own text has a supplementary character after them.
+   */
+  private static final String BY_CODE_POINTS =
+      "(?:" + Character.toString(Character.MIN_SUPPLEMENTARY_CODE_POINT) + "){0}";
+
   private final Pattern pattern;
   private final RegexSyntax syntax;
 
-  Backtracker(RegexSyntax syntax, Options options) {
+  Backtracker(RegexSyntax syntax) {
     this.syntax = syntax;
     try {
-      pattern =
-          Pattern.compile(
-              syntax.whole().backtracking(),
-              Pattern.DOTALL
-                  | (options.ignoresCase() ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0));
+      pattern = Pattern.compile(syntax.whole().backtracking() + BY_CODE_POINTS, Pattern.DOTALL);
     } catch (PatternSyntaxException e) {
       throw SqlException.unsupported("a lookbehind of unbounded length in a regular expression");
     }

@@ -92,9 +92,9 @@ public final class Regex {
     }
     Options options = Options.of(source, flags);
     RegexSyntax parsed = new RegexSyntax(options, false);
-    mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true), options));
+    mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true)));
     syntax = parsed;
-    backtracker = Suppliers.memoize(() -> new Backtracker(parsed, options));
+    backtracker = Suppliers.memoize(() -> new Backtracker(parsed));
     String written = parsed.whole().linear();
     String forAscii = CharacterClasses.writtenOut(written, Ascii.MAX);
     int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;

@@ -162,7 +162,8 @@ final class RegexSyntax {
       }
       needsBacktracking = true;
       branches = true;
-      return quantified(Piece.backreference(reference.group()), true);
+      String flags = options.ignoresCase() ? "iu" : "";
+      return quantified(Piece.backreference("(?" + flags + ":" + reference.group() + ")"), true);
     }
     Matcher opening = in.accept(OPENING);
     return opening == null

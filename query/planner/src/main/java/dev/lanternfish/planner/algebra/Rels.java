@@ -188,6 +188,13 @@ public final class Rels {
     return anyTerm(rel, Terms::hasCalls);
   }
 
+  /** Whether each run draws values anew. Shared rows do only if they take outer values. */
+  public static boolean draws(Rel rel) {
+    return anyTerm(rel, Terms::draws)
+        || SharedQueries.of(rel).stream()
+            .anyMatch(query -> !query.parameters().isEmpty() && anyTerm(query.rel(), Terms::draws));
+  }
+
   /** Whether a join has calls in its condition or its right side. */
   public static boolean asksAboutPartners(Rel.Join join) {
     return Terms.hasCalls(join.condition()) || hasCalls(join.right());

@@ -20,7 +20,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Questions about terms. None but {@link #variables} and {@link #hasCalls} looks into subqueries.
+ * Questions about terms. None but {@link #variables}, {@link #hasCalls} and {@link #draws} looks
+ * into subqueries.
  */
 public final class Terms {
   /** A term with more parts than this is not copied into the terms that use it. */
@@ -125,9 +126,22 @@ public final class Terms {
    * Whether two evaluations may differ, as those of {@code random()} and of a sampled answer do.
    */
   public static boolean isVolatile(Term term) {
-    return callsVolatileFunction(term)
+    return callsVolatileFunction(term) || takesSample(term);
+  }
+
+  /** As {@link #isVolatile}, but it looks into subqueries. */
+  public static boolean draws(Term term) {
+    return isVolatile(term)
         || anyPart(
-            term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers());
+            term,
+            part ->
+                part instanceof Term.Subquery subquery
+                    && (draws(subquery.value()) || Rels.draws(subquery.query())));
+  }
+
+  public static boolean takesSample(Term term) {
+    return anyPart(
+        term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers());
   }
 
   public static boolean callsVolatileFunction(Term term) {

@@ -56,14 +56,12 @@ public final class LiftCalls {
   private Lifted liftJoin(Rel.Join join) {
     Lifted left = lift(join.left());
     Lifted right = lift(join.right());
-    // A side padded with NULLs has no answers in those rows, and the copies of a row each take
-    // their own sample.
+    // A side padded with NULLs has no answers in those rows.
     Map<Term, CallChain.Answers> answers =
         new HashMap<>(join.kind() == JoinKind.FULL ? Map.of() : left.answers);
     if (join.kind() == JoinKind.INNER) {
       answers.putAll(right.answers);
     }
-    answers.keySet().removeIf(Terms::isVolatile);
     return new Lifted(Rels.rejoin(join, left.rel, right.rel), answers);
   }
 

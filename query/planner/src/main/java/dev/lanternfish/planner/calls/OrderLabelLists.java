@@ -11,6 +11,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.rewrite.SpellOutOrder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +27,9 @@ import java.util.Set;
  *   labels := array_agg(topic)           =>      labels := array_agg(topic ORDER BY topic)
  * </pre>
  *
- * Values that the query itself lists keep their order. So do labels with descriptions beside them,
- * which sorting would pair wrongly.
+ * If the query can pair such a list with others by position, all the lists of its aggregate are
+ * ordered alike. Values that the query itself lists keep their order, and so do labels with
+ * descriptions beside them.
  */
 public final class OrderLabelLists {
   private static final Set<String> COLLECTORS = Set.of("array_agg", "string_agg");
@@ -37,18 +39,24 @@ public final class OrderLabelLists {
 
   private final Set<Variable> asked = new HashSet<>();
 
-  private OrderLabelLists() {}
+  /** The variables that are used in another way than as all that a question takes from the rows. */
+  private final Set<Variable> pairable;
+
+  private OrderLabelLists(List<Variable> outputs) {
+    this.pairable = new HashSet<>(outputs);
+  }
 
   /** Runs once subqueries are joins, when every such list comes from an aggregate. */
-  public static Rel apply(Rel rel) {
-    var rule = new OrderLabelLists();
+  public static Rel apply(Rel rel, List<Variable> outputs) {
+    var rule = new OrderLabelLists(outputs);
     SharedQueries.nodes(rel).forEach(rule::trace);
     return rule.asked.isEmpty() ? rel : rule.order(SharedQueries.rewrite(rel, rule::order));
   }
 
   /** Sees each node before those that define its variables. */
   private void trace(Rel node) {
-    Rels.terms(node).forEach(this::findQuestions);
+    List<Term> terms = new ArrayList<>(Rels.terms(node));
+    terms.forEach(this::findQuestions);
     List<Assignment> assignments =
         switch (node) {
           case Rel.Compute compute -> compute.assignments();
@@ -57,17 +65,35 @@ public final class OrderLabelLists {
           default -> List.of();
         };
     for (Assignment assignment : assignments) {
+      terms.remove(assignment.value());
       if (asked.contains(assignment.variable())) {
         asked.addAll(Terms.variables(assignment.value()));
       }
+      Set<Variable> used = outsideQuestions(assignment.value());
+      if (used.size() > 1 || pairable.contains(assignment.variable())) {
+        pairable.addAll(used);
+      }
     }
+    terms.forEach(term -> pairable.addAll(outsideQuestions(term)));
   }
 
   private void findQuestions(Term term) {
-    if (term instanceof Term.ModelAnswer call && !call.arguments().contains(DESCRIPTIONS)) {
-      asked.addAll(Terms.variables(call.arguments().subList(1, call.arguments().size())));
+    if (term instanceof Term.ModelAnswer call) {
+      Set<Variable> used = Terms.variables(call.arguments().subList(1, call.arguments().size()));
+      if (!call.arguments().contains(DESCRIPTIONS)) {
+        asked.addAll(used);
+      }
+      if (used.size() > 1) {
+        pairable.addAll(used);
+      }
     }
     term.arguments().forEach(this::findQuestions);
+  }
+
+  private static Set<Variable> outsideQuestions(Term term) {
+    return Terms.variables(
+        Terms.rewrite(
+            term, part -> part instanceof Term.ModelAnswer ? part.arguments().getFirst() : part));
   }
 
   private Rel order(Rel rel) {
@@ -75,23 +101,51 @@ public final class OrderLabelLists {
         rel,
         node ->
             node instanceof Rel.Aggregate aggregate && !isWrittenOut(aggregate.input())
-                ? new Rel.Aggregate(
-                    aggregate.input(),
-                    aggregate.keys(),
-                    aggregate.calls().stream().map(call -> order(call, aggregate.input())).toList())
+                ? orderLists(aggregate)
                 : node);
   }
 
-  private Rel.AggregateValue order(Rel.AggregateValue call, Rel input) {
-    if (!asked.contains(call.variable())
-        || !COLLECTORS.contains(call.function())
-        || !TEXTS.contains(call.arguments().getFirst().type().kind())) {
-      return call;
+  private Rel orderLists(Rel.Aggregate aggregate) {
+    List<Ordering> common =
+        aggregate.calls().stream()
+            .filter(call -> isAsked(call) && !standsAlone(call))
+            .map(OrderLabelLists::byValue)
+            .toList();
+    List<Rel.AggregateValue> calls = new ArrayList<>();
+    for (Rel.AggregateValue call : aggregate.calls()) {
+      if (isAsked(call) && standsAlone(call)) {
+        calls.add(thenBy(call, List.of(byValue(call)), aggregate.input()));
+      } else if (!common.isEmpty()
+          && !call.distinct()
+          && SpellOutOrder.listsRows(call.function(), call.arguments())) {
+        calls.add(thenBy(call, common, aggregate.input()));
+      } else {
+        calls.add(call);
+      }
     }
+    return new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls);
+  }
+
+  private boolean isAsked(Rel.AggregateValue call) {
+    return asked.contains(call.variable())
+        && COLLECTORS.contains(call.function())
+        && TEXTS.contains(call.arguments().getFirst().type().kind());
+  }
+
+  private boolean standsAlone(Rel.AggregateValue call) {
+    return call.distinct() || !pairable.contains(call.variable());
+  }
+
+  private static Ordering byValue(Rel.AggregateValue call) {
+    return new Ordering(call.arguments().getFirst(), false, false);
+  }
+
+  private static Rel.AggregateValue thenBy(
+      Rel.AggregateValue call, List<Ordering> keys, Rel input) {
     List<Ordering> orderBy =
         new ArrayList<>(
             call.orderBy().isEmpty() && !call.distinct() ? Rels.order(input) : call.orderBy());
-    orderBy.add(new Ordering(call.arguments().getFirst(), false, false));
+    orderBy.addAll(keys);
     return new Rel.AggregateValue(
         call.variable(),
         call.function(),

@@ -87,7 +87,10 @@ public final class SkipUnjoinedGroups {
             .toList();
     Set<Variable> columns = Terms.variables(keys.stream().map(Equality::right).toList());
     Rel partners = PruneUnused.apply(Rels.filter(sides.other, hasKeys), columns);
-    if (Rels.hasCalls(partners)) {
+    // Partners that change with each round of a recursion would have the samples taken again.
+    if (Rels.hasCalls(partners)
+        || (Rels.anyTerm(sides.grouped, Terms::takesSample)
+            && !Rels.free(sides.grouped).containsAll(Rels.free(partners)))) {
       return sides;
     }
     Rel other = Sharing.canCopy(partners) ? sides.other : Sharing.rereadable(sides.other);
@@ -157,14 +160,22 @@ public final class SkipUnjoinedGroups {
     return over(
         node.input(),
         switch (node) {
-          case Rel.Aggregate aggregate -> substitute(keys, Terms.definitions(aggregate.keys()));
+          case Rel.Aggregate aggregate ->
+              substitute(forWholeGroups(keys), Terms.definitions(aggregate.keys()));
           case Rel.Window window ->
-              keys.stream()
+              forWholeGroups(keys).stream()
                   .filter(key -> window.partitionBy().containsAll(Terms.variables(key.left())))
                   .toList();
           case Rel.Barrier _ -> keys.stream().filter(key -> Terms.cannotFail(key.left())).toList();
           default -> keys;
         });
+  }
+
+  /** Leaves out a key that tells 1.0 from 1.00, which one group holds. */
+  private static List<Equality> forWholeGroups(List<Equality> keys) {
+    return keys.stream()
+        .filter(key -> key.left() instanceof Variable || Equality.isSameForEquals(key.left()))
+        .toList();
   }
 
   private static List<Equality> substitute(List<Equality> keys, Map<Variable, Term> definitions) {

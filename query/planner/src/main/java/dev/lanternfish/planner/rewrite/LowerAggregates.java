@@ -11,13 +11,15 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spells out what PostgreSQL does around aggregates and window functions: FILTER comes before the
- * arguments, and an empty grouping set always has its row.
+ * arguments, all grouping sets see one draw for a row, and an empty set always has its row.
  */
 public final class LowerAggregates {
   private LowerAggregates() {}
@@ -29,10 +31,11 @@ public final class LowerAggregates {
             switch (node) {
               case Rel.Aggregate aggregate ->
                   withEmptySets(
-                      new Rel.Aggregate(
-                          aggregate.input(),
-                          aggregate.keys(),
-                          aggregate.calls().stream().map(LowerAggregates::lower).toList()));
+                      drawnOnce(
+                          new Rel.Aggregate(
+                              aggregate.input(),
+                              aggregate.keys(),
+                              aggregate.calls().stream().map(LowerAggregates::lower).toList())));
               case Rel.Window window -> lower(window);
               default -> node;
             });
@@ -90,6 +93,22 @@ public final class LowerAggregates {
     return filter == null || argument instanceof Term.Literal || Terms.isVolatile(filter)
         ? argument
         : Logic.when(filter, argument);
+  }
+
+  private static Rel.Aggregate drawnOnce(Rel.Aggregate aggregate) {
+    if (!(aggregate.input() instanceof Rel.Expand expand)) {
+      return aggregate;
+    }
+    Map<Term, Assignment> drawn = new LinkedHashMap<>();
+    Rel steady =
+        Rels.mapTerms(
+            aggregate,
+            term ->
+                Terms.draws(term) && !Terms.uses(term, Rels.defined(expand))
+                    ? drawn.computeIfAbsent(term, _ -> Assignment.of("value", term)).variable()
+                    : term);
+    Rel rows = Rels.compute(expand.input(), List.copyOf(drawn.values()));
+    return (Rel.Aggregate) Rels.withInput(steady, Rels.withInput(expand, rows));
   }
 
   private static Rel withEmptySets(Rel.Aggregate aggregate) {

@@ -35,8 +35,20 @@ public final class PushDownFilters {
   }
 
   private static Rel push(Rel rel, List<Term> conjuncts) {
-    Rel pushed = pushInto(rel, conjuncts);
-    return isEmpty(pushed) ? noRows(rel) : pushed;
+    List<Term> held = heldAboveSamples(rel, conjuncts);
+    Rel pushed = pushInto(rel, where(conjuncts, conjunct -> !held.contains(conjunct)));
+    return isEmpty(pushed) ? noRows(rel) : Rels.filter(pushed, held);
+  }
+
+  /** A condition on an outer row would have the samples above it drawn again for each such row. */
+  private static List<Term> heldAboveSamples(Rel rel, List<Term> conjuncts) {
+    if (conjuncts.isEmpty()
+        || Rels.terms(rel).stream().noneMatch(Terms::takesSample)
+        || !Rels.free(rel).isEmpty()) {
+      return List.of();
+    }
+    Set<Variable> own = Rels.variables(rel);
+    return where(conjuncts, conjunct -> !own.containsAll(Terms.variables(conjunct)));
   }
 
   private static Rel noRows(Rel rel) {

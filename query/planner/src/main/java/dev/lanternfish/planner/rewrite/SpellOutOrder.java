@@ -129,7 +129,8 @@ public final class SpellOutOrder {
         && listsRows(call.function(), call.arguments());
   }
 
-  private static boolean listsRows(String aggregate, List<Term> arguments) {
+  /** Whether an aggregate's result shows the order of its rows. */
+  public static boolean listsRows(String aggregate, List<Term> arguments) {
     return Functions.aggregate(aggregate, Terms.types(arguments)).order()
         == AggregateFunction.RowOrder.KEPT;
   }
@@ -216,6 +217,10 @@ public final class SpellOutOrder {
             new Rel.Generate(input.rel, generate.functions(), ordinal, generate.outer()),
             List.of(Ordering.ascending(ordinal)),
             true);
+      }
+      case Rel.Expand expand -> {
+        Ordered input = ordered(expand.input());
+        yield input.then(Rels.withInput(expand, input.rel), List.of(), false);
       }
       case Rel.Recursive _ -> none.withoutTies();
       case Rel.Join join when join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT ->

@@ -68,7 +68,7 @@ public record Decorrelate(Estimator estimator) {
   }
 
   private Optional<Rel> pullUp(Rel.Join join) {
-    if (Rels.anyTerm(join.right(), Terms::callsVolatileFunction)) {
+    if (drawsForEachOuterRow(join.right())) {
       // All outer rows would share one draw.
       return Optional.empty();
     }
@@ -101,6 +101,17 @@ public record Decorrelate(Estimator estimator) {
                   pulled.rel(),
                   Stream.concat(conditions, Stream.of(join.condition())).toList());
             });
+  }
+
+  /** A sample in a condition belongs to the row or pair that it tests, wherever that is done. */
+  private static boolean drawsForEachOuterRow(Rel subquery) {
+    return Rels.anyTerm(subquery, Terms::callsVolatileFunction)
+        || Rels.nodes(subquery).stream()
+            .anyMatch(
+                node ->
+                    node instanceof Rel.Compute
+                        && Rels.terms(node).stream().anyMatch(Terms::takesSample)
+                        && !Rels.free(node).isEmpty());
   }
 
   private boolean wantsFewGroups(Rel.Join join) {

@@ -50,7 +50,7 @@ public final class DomainJoin {
 
   public static Rel apply(Rel.Join lateral) {
     boolean byRow =
-        Rels.anyTerm(lateral.right(), Terms::callsVolatileFunction)
+        Rels.draws(lateral.right())
             || Domain.outer(lateral).stream().anyMatch(value -> isSlowToCompare(value.type()));
     Rel left =
         byRow

@@ -60,17 +60,12 @@ final class AggregateBinder {
   private Rel.AggregateValue value(Call call, List<Expression> written, Scope inside) {
     Aggregation aggregation = call.aggregation();
     Term filter =
-        aggregation.filter() == null
-            ? null
-            : drawnApart(inside.condition(aggregation.filter(), "FILTER"));
+        aggregation.filter() == null ? null : inside.condition(aggregation.filter(), "FILTER");
     if (aggregation.withinGroup()) {
       return orderedSet(call, inside, filter);
     }
     List<Term> bound =
-        new RowBinder(inside)
-            .arguments(call.name(), written, aggregation.distinct()).stream()
-                .map(this::drawnApart)
-                .toList();
+        new RowBinder(inside).arguments(call.name(), written, aggregation.distinct());
     Signature signature = typing.resolve(call.name(), bound);
     checkKind(call, signature.kind());
     List<Term> arguments =
@@ -101,13 +96,6 @@ final class AggregateBinder {
         aggregation.distinct(),
         filter,
         orderBy);
-  }
-
-  /** Aggregates share their equal inputs, so each volatile one is made unlike the others. */
-  private Term drawnApart(Term input) {
-    return Typing.isVolatile(input)
-        ? typing.call("numbered_draw", input, Terms.integer(scope.findings().nextSample(input)))
-        : input;
   }
 
   private Rel.AggregateValue orderedSet(Call call, Scope inside, @Nullable Term filter) {

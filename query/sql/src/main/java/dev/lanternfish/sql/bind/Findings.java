@@ -6,7 +6,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.statement.QualifiedName;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +17,16 @@ import java.util.stream.Collectors;
 final class Findings {
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
-  private final Map<Term, Integer> samples = new HashMap<>();
 
   private final TimeLiterals timeLiterals = new TimeLiterals();
   private final Views views = new Views();
+  private final Draws draws = new Draws();
   private boolean expandsArrays;
   private int depth;
   private int deepest;
   private long terms;
   private int sources;
   private int hiddenSources;
-  private int draws;
 
   /** Binds something that may contain itself. */
   <T> T nested(Supplier<T> step) {
@@ -81,12 +79,7 @@ final class Findings {
     return hiddenSources;
   }
 
-  /** Notes a call of a volatile function, or of a model that takes a sample for each row. */
-  void noteDraw() {
-    draws++;
-  }
-
-  int draws() {
+  Draws draws() {
     return draws;
   }
 
@@ -129,10 +122,5 @@ final class Findings {
 
   Set<Term> columnsRead() {
     return columnsRead;
-  }
-
-  /** Numbers the calls that are written alike but are each a sample of their own. */
-  int nextSample(Term call) {
-    return samples.merge(call, 1, Integer::sum);
   }
 }

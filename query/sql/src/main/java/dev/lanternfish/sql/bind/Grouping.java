@@ -3,6 +3,8 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.FunctionKind;
+import dev.lanternfish.expr.Functions;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -75,7 +77,8 @@ final class Grouping {
   /** GROUPING(...): a bit for each argument, set where the row's grouping set lacks it. */
   Term membership(List<Term> arguments) {
     StatementLimits.check(arguments.size(), MAX_GROUPING_ARGUMENTS, "arguments of GROUPING");
-    if (arguments.isEmpty() || !keys.containsAll(arguments)) {
+    List<Integer> indexes = arguments.stream().map(term -> Draws.indexAmong(keys, term)).toList();
+    if (indexes.isEmpty() || indexes.contains(-1)) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
           "arguments to GROUPING must be grouping expressions of the associated query level");
@@ -83,8 +86,8 @@ final class Grouping {
     List<Term> branches = new ArrayList<>();
     for (int i = 0; i < sets.size(); i++) {
       long mask = 0;
-      for (Term argument : arguments) {
-        mask = mask << 1 | (sets.get(i).contains(keys.indexOf(argument)) ? 0 : 1);
+      for (int index : indexes) {
+        mask = mask << 1 | (sets.get(i).contains(index) ? 0 : 1);
       }
       if (mask != 0) {
         branches.addAll(
@@ -96,7 +99,8 @@ final class Grouping {
 
   /** A column as a subquery in the select list or HAVING sees it. */
   Term fromSubquery(Term column, Source source) {
-    return substitute(column, columnNames(source), name -> ungroupedInSubquery = name);
+    return substitute(
+        column, keyVariables, columnNames(source), name -> ungroupedInSubquery = name);
   }
 
   /** What rewrites a term over input rows as one over groups. */
@@ -110,7 +114,7 @@ final class Grouping {
           "subquery uses ungrouped column \"" + ungroupedInSubquery + "\" from outer query");
     }
     Map<Term, String> columns = columnNames(source);
-    return term -> substitute(term, columns, Grouping::refuseUngrouped);
+    return term -> substitute(term, keyVariables, columns, Grouping::refuseUngrouped);
   }
 
   private static void refuseUngrouped(String column) {
@@ -120,18 +124,19 @@ final class Grouping {
             .formatted(column));
   }
 
-  private Term substitute(Term term, Map<Term, String> columns, Consumer<String> onUngrouped) {
+  private Term substitute(
+      Term term, List<Variable> forKeys, Map<Term, String> columns, Consumer<String> onUngrouped) {
     // A constant that is also a key stays a constant in the sets that lack that key.
-    int key = term instanceof Term.Literal ? -1 : keys.indexOf(term);
+    int key = term instanceof Term.Literal ? -1 : Draws.indexAmong(keys, term);
     if (key >= 0) {
-      return keyVariables.get(key);
+      return forKeys.get(key);
     }
     if (term instanceof Variable && columns.containsKey(term)) {
       onUngrouped.accept(columns.get(term));
     }
     return term instanceof Term.Subquery(var kind, Rel query, Term value)
-        ? new Term.Subquery(kind, query, substitute(value, columns, onUngrouped))
-        : term.mapArguments(argument -> substitute(argument, columns, onUngrouped));
+        ? new Term.Subquery(kind, query, substitute(value, forKeys, columns, onUngrouped))
+        : term.mapArguments(argument -> substitute(argument, forKeys, columns, onUngrouped));
   }
 
   /** A whole select item is a key even if it is a constant. */
@@ -167,7 +172,25 @@ final class Grouping {
     return new Rel.Aggregate(
         new Rel.Expand(input, assign(copies, keys), sets, index),
         Terms.concat(assign(keyVariables, copies), List.of(new Assignment(setIndex, index))),
-        aggregates);
+        aggregates.stream().map(call -> withDirectArguments(call, copies)).toList());
+  }
+
+  /** A percentile's fraction belongs to the group, so it reads the keys as each set has them. */
+  private Rel.AggregateValue withDirectArguments(Rel.AggregateValue call, List<Variable> copies) {
+    if (!Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.ORDERED_SET))) {
+      return call;
+    }
+    List<Term> arguments = new ArrayList<>(call.arguments());
+    arguments
+        .subList(1, arguments.size())
+        .replaceAll(term -> substitute(term, copies, Map.of(), _ -> {}));
+    return new Rel.AggregateValue(
+        call.variable(),
+        call.function(),
+        arguments,
+        call.distinct(),
+        call.filter(),
+        call.orderBy());
   }
 
   private static List<Assignment> assign(List<Variable> variables, List<? extends Term> values) {

@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,7 @@ final class Level {
   private final Generators generators = new Generators();
   private final Map<String, WindowSpecification> namedWindows;
   private final Map<Object, Term> callsInKeys = new HashMap<>();
+  private final Map<Expression, Term> windowKeys = new HashMap<>();
   private int localReferences;
   private int outerReferences;
 
@@ -29,6 +31,11 @@ final class Level {
   /** What the calls of users' functions in GROUP BY became. */
   Map<Object, Term> callsInKeys() {
     return callsInKeys;
+  }
+
+  /** The keys of windows, each bound once so that a draw in it is one draw. */
+  Map<Expression, Term> windowKeys() {
+    return windowKeys;
   }
 
   Windows windows() {

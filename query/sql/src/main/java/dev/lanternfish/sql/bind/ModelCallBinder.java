@@ -146,17 +146,12 @@ final class ModelCallBinder {
 
   private Term answer(
       ModelFunction function, Model model, List<Term> arguments, @Nullable Agreement agreement) {
-    Term first = new Term.ModelAnswer(function, model, arguments, 0, agreement);
+    var call = new Term.ModelAnswer(function, model, arguments, 0, agreement);
     if (model.reuseAnswers()) {
-      return first;
+      return call;
     }
-    scope.findings().noteDraw();
-    return new Term.ModelAnswer(
-        function,
-        model,
-        arguments,
-        sharesSample ? 1 : scope.findings().nextSample(first),
-        agreement);
+    Draws draws = scope.findings().draws();
+    return sharesSample ? draws.firstSample(call) : draws.newSample(call);
   }
 
   private Term error(Call call) {

@@ -86,7 +86,7 @@ final class SelectList {
     Term term = asKey(index, inGroupBy);
     if (severalSets && columnOfKey.computeIfAbsent(term, _ -> index) != index) {
       // Two columns with one expression are two keys, of which a grouping set may have just one.
-      term = scope.typing().call("numbered_draw", term, Terms.integer(index));
+      term = Draws.numbered(term, index);
       terms.set(index, term);
     }
     return term;
@@ -97,11 +97,12 @@ final class SelectList {
     int index = resultColumn(key, clause, scope);
     if (index < 0) {
       Term term = scope.bind(key);
-      if (!terms.contains(term)) {
+      index = Draws.indexAmong(values(), term);
+      if (index < 0) {
+        index = terms.size();
         terms.add(term);
         StatementLimits.check(terms.size(), StatementLimits.MAX_COLUMNS, "columns in a result");
       }
-      index = terms.indexOf(term);
     }
     asKey(index, scope);
     return index;

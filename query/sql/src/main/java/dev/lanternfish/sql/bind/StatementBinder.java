@@ -20,6 +20,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.statement.QualifiedName;
+import dev.lanternfish.sql.statement.SchemaStatement;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -81,10 +82,9 @@ public final class StatementBinder {
   }
 
   public static Binder.SettledFunction settleFunction(
-      CatalogView catalog,
-      StatementContext context,
-      QualifiedName name,
-      FunctionDefinition function) {
+      CatalogView catalog, StatementContext context, SchemaStatement.CreateFunction create) {
+    QualifiedName name = create.name();
+    FunctionDefinition function = create.definition();
     if (CallBinder.isBuiltIn(
         new QualifiedName(null, name.name()), function.parameters().size(), catalog)) {
       throw new SqlException(
@@ -115,7 +115,11 @@ public final class StatementBinder {
             .map(parameter -> settleDefault(catalog, context, parameter))
             .toList();
     return new Binder.SettledFunction(
-        new FunctionDefinition(parameters, function.result(), function.strict(), sql),
+        new FunctionDefinition(
+            parameters,
+            function.result(),
+            function.strict(),
+            create.quoted() ? function.sql() : sql),
         environment.findings().columnsUsed());
   }
 

@@ -120,13 +120,12 @@ final class Typing {
 
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
-    if (signature.isVolatile()) {
-      findings.noteDraw();
-    }
-    return new Term.Call(
-        signature.name(),
-        arguments(List.of(arguments), signature.parameters()),
-        signature.result());
+    Term call =
+        new Term.Call(
+            signature.name(),
+            arguments(List.of(arguments), signature.parameters()),
+            signature.result());
+    return signature.isVolatile() ? findings.draws().ofFunction(call) : call;
   }
 
   Rel.Generator generator(String function, List<Term> arguments) {

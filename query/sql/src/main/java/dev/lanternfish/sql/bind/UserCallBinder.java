@@ -5,6 +5,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.CastContext;
 import dev.lanternfish.expr.Casts;
+import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.CatalogView;
 import dev.lanternfish.sql.UserFunction;
@@ -101,7 +103,7 @@ final class UserCallBinder {
     // A body with a subquery binds differently each time, and would not be known for a key.
     Map<Object, Term> keys = scope.level().callsInKeys();
     Term value = keys.get(match);
-    if (value == null) {
+    if (value == null || (scope.clause() == Clause.GROUP_BY && Typing.draws(value))) {
       value = inline(match, (body, inside) -> result(inside.bind(body), definition, typing));
     }
     if (scope.clause() == Clause.GROUP_BY) {
@@ -125,22 +127,56 @@ final class UserCallBinder {
               ? Target.defaultValue(scope.environment(), parameter)
               : typing.argument(given, parameter.type()));
     }
-    Scope inside =
-        scope.insideFunction(
-            scope.environment().catalog().insideFunction(match.function()),
-            call.name(),
-            names(definition),
-            arguments);
-    int drawsBefore = scope.findings().draws();
+    Scope inside = inside(match.function(), arguments);
+    Term value = value(definition, inside, bind);
+    if (arguments.stream().noneMatch(Draws::takesSample)
+        || Terms.inputs(value).noneMatch(part -> isOwnSubquery(part, arguments))) {
+      return value;
+    }
+    // The body's subquery would take the sample anew for each of its rows.
+    List<Assignment> computed = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      if (!(arguments.get(i) instanceof Term.Literal)) {
+        computed.add(
+            Assignment.of("argument", argumentsOf(inside).forSubquery().apply(arguments.get(i))));
+        arguments.set(i, computed.getLast().variable());
+      }
+    }
+    return new Term.Subquery(
+        Term.Subquery.Kind.SCALAR,
+        new Rel.Compute(Rel.ONE_ROW, computed),
+        value(definition, inside(match.function(), arguments), bind));
+  }
+
+  private static boolean isOwnSubquery(Term part, List<Term> arguments) {
+    return part instanceof Term.Subquery
+        && arguments.stream().flatMap(Terms::inputs).noneMatch(part::equals);
+  }
+
+  private Scope inside(UserFunction function, List<Term> arguments) {
+    return scope.insideFunction(
+        scope.environment().catalog().insideFunction(function),
+        call.name(),
+        names(function.definition()),
+        arguments);
+  }
+
+  private static Parameters.Arguments argumentsOf(Scope inside) {
+    return (Parameters.Arguments) inside.environment().parameters();
+  }
+
+  private Term value(
+      FunctionDefinition definition, Scope inside, BiFunction<Expression, Scope, Term> bind) {
+    int drawsBefore = scope.findings().draws().count();
     Term value = bind.apply(body(definition.sql()), inside);
-    if (scope.findings().draws() > drawsBefore) {
-      checkDrawsForEachRow(value, (Parameters.Arguments) inside.environment().parameters());
+    if (scope.findings().draws().count() > drawsBefore) {
+      checkDrawsForEachRow(value, argumentsOf(inside));
     }
     if (!definition.strict()) {
       return value;
     }
     List<Term> present =
-        IntStream.rangeClosed(1, arguments.size())
+        IntStream.rangeClosed(1, definition.parameters().size())
             .mapToObj(
                 number -> Terms.not(Terms.isNull(inside.bind(new Expression.Parameter(number)))))
             .toList();

@@ -20,9 +20,9 @@ final class Views {
     Bound known = bound.get(view);
     if (known == null) {
       int hiddenBefore = findings.hiddenSources();
-      int drawsBefore = findings.draws();
+      int drawsBefore = findings.draws().count();
       CommonTable rows = new CommonTable(findings, () -> expand(view, environment));
-      if (findings.draws() > drawsBefore) {
+      if (findings.draws().count() > drawsBefore) {
         return rows.unshared();
       }
       known = new Bound(rows, findings.hiddenSources() > hiddenBefore);

@@ -12,6 +12,7 @@ import dev.lanternfish.plan.Window.Unit;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.SortItem;
 import dev.lanternfish.sql.syntax.WindowSpecification;
 import java.util.ArrayList;
@@ -36,11 +37,10 @@ final class WindowBinder {
           "window functions");
     }
     WindowSpecification window = resolve(over, List.copyOf(scope.level().namedWindows().keySet()));
-    List<Term> partitionBy = scope.bindAll(window.partitionBy()).stream().map(typing::key).toList();
+    List<Term> partitionBy = window.partitionBy().stream().map(this::key).toList();
     List<Ordering> orderBy = new ArrayList<>();
     for (SortItem item : window.orderBy()) {
-      orderBy.add(
-          new Ordering(typing.key(scope.bind(item.value())), item.descending(), item.nullsFirst()));
+      orderBy.add(new Ordering(key(item.value()), item.descending(), item.nullsFirst()));
     }
     Rel.Frame frame = window.frame() == null ? Rel.Frame.DEFAULT : frame(window.frame(), orderBy);
     Windows.Arrangement arrangement = new Windows.Arrangement(partitionBy, orderBy);
@@ -50,6 +50,11 @@ final class WindowBinder {
         .add(
             new Windows.Call(arrangement, call.function(), call.arguments(), call.filter(), frame),
             call.variable().type());
+  }
+
+  private Term key(Expression written) {
+    Term key = typing.key(scope.bind(written));
+    return scope.level().windowKeys().computeIfAbsent(written, _ -> key);
   }
 
   /** Fills in what the window takes from one of the named windows that it can see. */

@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 final class FunctionParser {
   private static final int MAX_PARAMETERS = 100;
 
+  private record Body(String sql, boolean quoted, boolean strict) {}
+
   private final Tokens tokens;
   private final ExpressionParser expressions;
   private final Supplier<DataStatement.Query> query;
@@ -54,11 +56,13 @@ final class FunctionParser {
     tokens.refuseAny(
         Set.of("setof", "table", "void", "trigger", "record"), "a function that RETURNS");
     SqlType result = TypeParser.type(tokens).resolve().unbounded();
+    Body body = body();
+    var definition = new FunctionDefinition(parameters, result, body.strict(), body.sql());
     return Optional.of(
-        new SchemaStatement.CreateFunction(name, orReplace, definition(parameters, result)));
+        new SchemaStatement.CreateFunction(name, orReplace, definition, body.quoted()));
   }
 
-  private FunctionDefinition definition(List<ColumnDefinition> parameters, SqlType result) {
+  private Body body() {
     boolean strict = false;
     String quoted = null;
     while (!tokens.atStatementEnd()) {
@@ -66,9 +70,9 @@ final class FunctionParser {
       tokens.refuse("security", "definer");
       tokens.refuseAny(Set.of("set", "window", "transform", "support"), "a function with");
       if (tokens.accept("return")) {
-        return new FunctionDefinition(parameters, result, strict, "SELECT " + expression());
+        return new Body("SELECT " + expression(), false, strict);
       } else if (tokens.accept("begin", "atomic")) {
-        return new FunctionDefinition(parameters, result, strict, atomicBody());
+        return new Body(atomicBody(), false, strict);
       } else if (quoted == null && tokens.accept("as")) {
         quoted = tokens.string();
         if (tokens.at(",")) {
@@ -91,7 +95,7 @@ final class FunctionParser {
     }
     List<ParsedStatement> body = StatementParser.parseAll(quoted);
     if (body.size() == 1 && body.getFirst().statement() instanceof DataStatement.Query only) {
-      return new FunctionDefinition(parameters, result, strict, only.sql());
+      return new Body(only.sql(), true, strict);
     }
     throw notOneQuery();
   }

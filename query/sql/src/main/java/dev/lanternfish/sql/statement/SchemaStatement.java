@@ -36,7 +36,11 @@ public sealed interface SchemaStatement extends Statement {
       DataStatement.Query query)
       implements SchemaStatement {}
 
-  record CreateFunction(QualifiedName name, boolean orReplace, FunctionDefinition definition)
+  /**
+   * @param quoted whether the body is a string, whose literals are read at each call
+   */
+  record CreateFunction(
+      QualifiedName name, boolean orReplace, FunctionDefinition definition, boolean quoted)
       implements SchemaStatement {
     public QualifiedName signature() {
       return FunctionName.of(name, definition.parameterTypes());

@@ -41,8 +41,7 @@ final class FunctionCommands {
 
   private RelationEntry.Routine define(SchemaStatement.CreateFunction create) {
     var catalog = new StatementCatalog(scope);
-    Binder.SettledFunction settled =
-        new Queries(scope).binder(catalog).settleFunction(create.name(), create.definition());
+    Binder.SettledFunction settled = new Queries(scope).binder(catalog).settleFunction(create);
     FunctionDefinition function = settled.definition();
     var query =
         new RelationEntry.View(

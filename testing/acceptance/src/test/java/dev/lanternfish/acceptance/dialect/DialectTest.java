@@ -166,6 +166,33 @@ class DialectTest {
   }
 
   @Test
+  void timesInAQuotedFunctionAreReadWhenItIsCalled() throws Exception {
+    try (SideBySide both = connect("quoted")) {
+      List.of(
+              "SET TimeZone = 'Pacific/Kiritimati'",
+              "CREATE FUNCTION started() RETURNS timestamptz AS $$ SELECT 'now'::timestamptz $$ LANGUAGE sql",
+              "CREATE FUNCTION this_day() RETURNS date AS $$ SELECT 'today'::date $$ LANGUAGE sql",
+              "CREATE FUNCTION spring() RETURNS timestamptz AS $$ SELECT timestamptz '2026-03-20' $$ LANGUAGE sql",
+              "CREATE FUNCTION autumn() RETURNS timestamptz RETURN timestamptz '2026-09-23'",
+              "SET TimeZone = 'Pacific/Pago_Pago'")
+          .forEach(both::setUp);
+      both.compare(
+          "SELECT started() = now(), this_day() = current_date, spring(), autumn()",
+          Scales.COMPARED);
+      both.assertNoDifference();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"draws", "grouping-sets", "patterns"})
+  void cornersAgree(String subject) throws Exception {
+    try (SideBySide both = connect(subject.replace('-', '_'))) {
+      statements("corners/" + subject).forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void infiniteTimesSurvivePartitioning() throws Exception {
     try (SideBySide both = connect("partitioned")) {
       for (String unit : List.of("year", "month", "day", "hour")) {

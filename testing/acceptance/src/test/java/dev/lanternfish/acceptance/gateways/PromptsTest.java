@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Typed answers, and the arguments that refine a question. */
 class PromptsTest {
@@ -114,6 +115,41 @@ class PromptsTest {
     assertThat(sql.rows(query))
         .containsExactlyInAnyOrderElementsOf(
             sql.rows("SELECT ai_classify(t, '{%s}') FROM texts".formatted(labels)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY code > 0"})
+  void listsThatAreCollectedWithLabelsStayInStep(String order) throws Exception {
+    sql.run(
+        "CREATE TEMP TABLE topics AS SELECT topic, ascii(topic) AS code"
+            + " FROM unnest('{e,c,a,d,b}'::text[]) topic");
+
+    assertThat(
+            sql.rows(
+                """
+                SELECT id, label, codes[array_position(labels, label)]
+                FROM (SELECT *, ai_classify(body, labels) AS label FROM tickets,
+                  (SELECT array_agg(topic %1$s) AS labels, array_agg(code %1$s) AS codes FROM topics) l) t
+                WHERE id <= 20
+                """
+                    .formatted(order)))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows(
+                "SELECT id, label, ascii(label) FROM (SELECT id, ai_classify(body, '{a,b,c,d,e}')"
+                    + " AS label FROM tickets) t WHERE id <= 20"));
+  }
+
+  @Test
+  void listsForSeparateQuestionsAreEachSorted() throws Exception {
+    sql.run(
+        "CREATE TEMP TABLE topics AS"
+            + " SELECT * FROM (VALUES ('b', 'x'), ('c', 'y'), ('a', 'z')) v (topic, tone)");
+    String query = "SELECT ai_classify(body, %s), ai_classify(body, %s) FROM %s WHERE id <= 20";
+    String lists = "(SELECT array_agg(topic) AS topics, array_agg(tone) AS tones FROM topics) l";
+
+    assertThat(sql.rows(query.formatted("topics", "tones", "tickets, " + lists)))
+        .containsExactlyInAnyOrderElementsOf(
+            sql.rows(query.formatted("'{a,b,c}'", "'{x,y,z}'", "tickets")));
   }
 
   @Test

@@ -37,6 +37,13 @@ class CallCountTest {
       sql.run(
           "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill-small', temperature = 0.7)");
       sql.run(Scripts.read("numbered-tickets.sql"));
+      sql.run(
+          """
+          CREATE FUNCTION draft(t text) RETURNS text
+          AS $$ SELECT ai_summarize(t || name, model => 'warm') FROM teams WHERE id = 1 $$ LANGUAGE sql;
+          CREATE FUNCTION spellings(t text) RETURNS bigint
+          AS $$ SELECT count(DISTINCT t || name) FROM teams $$ LANGUAGE sql
+          """);
     }
   }
 
@@ -44,7 +51,7 @@ class CallCountTest {
   List<DynamicTest> makesTheStatedCalls() throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
     for (String file :
-        List.of("expressions", "limits", "joins", "subqueries", "groups", "windows")) {
+        List.of("expressions", "limits", "joins", "subqueries", "groups", "windows", "samples")) {
       for (String text : Splitter.on("\n\n").trimResults().split(Scripts.read(file + ".calls"))) {
         Matcher parts = CASE.matcher(text);
         checkState(parts.matches(), "not a case: %s", text);
