@@ -262,15 +262,23 @@ final class PgFunctions {
     return PgTypes.sqlName(oid).replaceFirst(".*\\[]", "ARRAY");
   }
 
+  /** The body is in quotes, so that saving it again leaves a literal such as 'today' as it is. */
   private static String statement(Listed listed, FunctionDefinition function) {
-    return "CREATE OR REPLACE FUNCTION %s.%s(%s)\n RETURNS %s%s\nBEGIN ATOMIC\n %s;\nEND\n"
+    String body = function.sql();
+    String tag = "function";
+    while (body.contains("$" + tag + "$")) {
+      tag += "x";
+    }
+    return "CREATE OR REPLACE FUNCTION %s.%s(%s)\n RETURNS %s%s\n LANGUAGE sql\nAS $%s$\n %s\n$%s$\n"
         .formatted(
             Quoting.identifier(listed.schema()),
             Quoting.identifier(listed.name()),
             parameters(function),
             function.result(),
             function.strict() ? " STRICT" : "",
-            function.sql());
+            tag,
+            body,
+            tag);
   }
 
   private static BuiltInTable<Integer> languages() {
