@@ -1,5 +1,7 @@
 package dev.lanternfish.plan;
 
+import java.util.stream.Stream;
+import java.util.Collections;
 import dev.lanternfish.core.model.CallSite;
 import java.util.List;
 import java.util.Set;
@@ -12,12 +14,37 @@ import java.util.Set;
  * @param callSites by id
  * @param limitedSites the ids of the call sites under a LIMIT, whose hedges must fit in its slack
  * @param estimatedCalls the requests expected at the gateways if no answer is stored
+ * @param estimatedCallsBySite the same, for each call site
  */
 public record DistributedPlan(
     List<Fragment> fragments,
     List<CallSite> callSites,
     Set<Integer> limitedSites,
-    long estimatedCalls) {
+    long estimatedCalls,
+    List<Double> estimatedCallsBySite) {
+  /** Takes all call sites to be equally busy. */
+  public DistributedPlan(
+      List<Fragment> fragments, List<CallSite> callSites, Set<Integer> limitedSites, long estimatedCalls) {
+    this(
+        fragments,
+        callSites,
+        limitedSites,
+        estimatedCalls,
+        Collections.nCopies(callSites.size(), (double) estimatedCalls / callSites.size()));
+  }
+
+  /** The part of the estimated calls that a fragment makes, taking each site to make at least one. */
+  public double shareOfCalls(Fragment fragment) {
+    double all = estimatedCallsBySite.stream().mapToDouble(calls -> calls + 1).sum();
+    return fragment
+        .root()
+        .descendants()
+        .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
+        .map(ask -> ask.site().id())
+        .distinct()
+        .mapToDouble(site -> (estimatedCallsBySite.get(site) + 1) / all)
+        .sum();
+  }
   /** Whether several RemoteSources read a fragment. */
   public boolean isShared(Fragment fragment) {
     return fragments.stream()

@@ -9,8 +9,14 @@ import java.util.Optional;
  * it runs once, and each gets all its rows at a pace of its own.
  *
  * @param id its position in {@link DistributedPlan#fragments}
+ * @param limitRepeated whether its reader applies its LIMIT again, so that pieces may share it out
+ *     and together give too many rows
  */
-public record Fragment(int id, PlanNode root, Placement placement, Partitioning output) {
+public record Fragment(
+    int id, PlanNode root, Placement placement, Partitioning output, boolean limitRepeated) {
+  public Fragment(int id, PlanNode root, Placement placement, Partitioning output) {
+    this(id, root, placement, output, false);
+  }
   public enum Placement {
     /** One task, on the statement's coordinator. It gets all the splits of its scan. */
     COORDINATOR,

@@ -15,8 +15,24 @@ public sealed interface ScanSource {
 
   List<Column> columns();
 
-  /** An Iceberg table at the current snapshot of one metadata file. */
-  record Table(String name, List<Column> columns, String metadataLocation) implements ScanSource {}
+  /**
+   * An Iceberg table at the current snapshot of one metadata file.
+   *
+   * @param fieldIds tell its columns from earlier ones of the same names; null if they are unknown
+   */
+  record Table(
+      String name, List<Column> columns, String metadataLocation, @Nullable List<Integer> fieldIds)
+      implements ScanSource {
+    public Table(String name, List<Column> columns, String metadataLocation) {
+      this(name, columns, metadataLocation, null);
+    }
+
+    /** Only its first columns, under other names. */
+    public Table withColumns(List<Column> first) {
+      return new Table(
+          name, first, metadataLocation, fieldIds == null ? null : fieldIds.subList(0, first.size()));
+    }
+  }
 
   /**
    * Files outside any table.

@@ -152,7 +152,8 @@ public final class Planner {
             fragments,
             sites.stream().map(SiteEstimate::site).toList(),
             limitedSites(rel, readInPart),
-            Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()));
+            Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()),
+ sites.stream().map(SiteEstimate::requests).toList());
     return new PlannedQuery(
         plan,
         new PlanText(

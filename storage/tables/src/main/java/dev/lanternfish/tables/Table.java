@@ -66,7 +66,7 @@ public final class Table {
   }
 
   public ScanSource.Table source() {
-    return new ScanSource.Table(name().name(), schema().plainColumns(), entry.metadataLocation());
+    return schema().source(name().name(), entry.metadataLocation());
   }
 
   public WriteTarget writeTarget() {

@@ -46,6 +46,8 @@ public final class Lineage {
         || write.placement() != Fragment.Placement.WORKERS
         || write.scan().isEmpty()
         || fragments.stream().anyMatch(TimeReads::occurIn)
+        // A joined input's answers can differ next time, though its splits are the same.
+        || fragments.stream().anyMatch(each -> each.id() != write.id() && each.has(ModelCall.class))
         || !fragments.stream()
             .flatMap(each -> each.root().descendants())
             .allMatch(Lineage::repeats)) {

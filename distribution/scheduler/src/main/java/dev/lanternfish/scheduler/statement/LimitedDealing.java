@@ -54,7 +54,7 @@ final class LimitedDealing {
   }
 
   static boolean fits(Fragment fragment) {
-    return fragment.placement() == Fragment.Placement.SINGLE
+    return fragment.limitRepeated() && fragment.placement() == Fragment.Placement.SINGLE
         && fragment.root() instanceof Limit limit
         && limit.offset() == 0
         && limit.input().isPaced()
@@ -65,7 +65,7 @@ final class LimitedDealing {
     return switch (node) {
       case Scan _ -> true;
       case RemoteSource source -> source.mergeKeys().isEmpty();
-      case Filter _, Project _, Generate _, RowIds _, ModelCall _ ->
+      case Filter _, Project _, Generate _, ModelCall _ ->
           goesRowByRow(node.inputs().getFirst());
       case Sort sort -> sort.presorted() == sort.keys().size() && goesRowByRow(sort.input());
       case Join join ->

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.plan.Fragment;
@@ -31,8 +33,10 @@ final class StageInput {
   /** The splits of its scan. */
   final List<Split> scanned;
 
-  private final List<RemoteSource> divided;
-  private @Nullable SortedRanges ranges;
+  /** By identity, since a fragment may read a shared one twice. */
+ private final Set<RemoteSource> divided = Sets.newIdentityHashSet();
+
+private @Nullable SortedRanges ranges;
 
   /** The files of each RemoteSource, or none for the one that is dealt out. */
   private final List<List<Split>> shared = new ArrayList<>();
@@ -48,7 +52,7 @@ final class StageInput {
     this.fragment = fragment;
     this.buckets = buckets;
     shape = StageShape.of(statement.plan, fragment);
-    divided = StageShape.dividedInputs(statement.plan, fragment);
+    divided.addAll(StageShape.dividedInputs(statement.plan, fragment));
     scanned = statement.splits(fragment);
     long dividedRows = scanned.stream().mapToLong(Split::rows).sum();
     for (RemoteSource source : fragment.remoteSources()) {

@@ -69,7 +69,7 @@ final class StagedStatement implements Execution {
   private static final int LEAST_BUCKETS = 16;
   private static final int MOST_BUCKETS = 256;
 
-  /** A stage that calls models counts for this many others in the progress. */
+  /** In the progress, all the calls together count for this many stages. */
   private static final int CALLING_WEIGHT = 50;
 
   private final Statement statement;
@@ -96,7 +96,8 @@ final class StagedStatement implements Execution {
   private Reserve reserve = Reserve.NONE;
   private long lastServedNanos = System.nanoTime();
   private @Nullable String storeFailure;
-  private boolean refused;
+  private long storeFailedNanos;
+ private boolean refused;
 
   StagedStatement(Statement statement, Submitter submitter, @Nullable PieceLog log) {
     this.statement = statement;
@@ -406,6 +407,7 @@ final class StagedStatement implements Execution {
     if (awaited) {
       // Most likely every worker has the same trouble, so none is shunned for long.
       storeFailure = failure.message();
+ storeFailedNanos = System.nanoTime();
       rest(failure.node(), AFTER_STORE_FAILURE);
     } else {
       statement.workers.blame(failure);
@@ -443,7 +445,7 @@ final class StagedStatement implements Execution {
     double progress = 0;
     double weights = 0;
     for (Fragment fragment : fragments) {
-      int weight = fragment.has(ModelCall.class) ? CALLING_WEIGHT : 1;
+      double weight = 1 + CALLING_WEIGHT * statement.plan.shareOfCalls(fragment);
       weights += weight;
       if (stages.get(fragment.id()) instanceof PieceStage stage) {
         progress += weight * stage.progress();
@@ -462,6 +464,11 @@ final class StagedStatement implements Execution {
   }
 
   private Optional<String> storeTrouble() {
+    if (openPieces()
+        .filter(piece -> piece.startNanos - storeFailedNanos > 0)
+        .anyMatch(piece -> piece.report().filter(task -> task.processedRows() > 0).isPresent())) {
+      storeFailure = null;
+    }
     boolean silent =
         Stream.concat(
                 openPieces().map(piece -> piece.placement.report().storeSilence()),

@@ -171,6 +171,15 @@ final class FlowBuilder {
     return fragments.size() - 1;
   }
 
+  /** Marks the fragment that a flow has just begun to read. See {@link Fragment#limitRepeated}. */
+  Flow repeatingLimit(Flow reader) {
+    for (int id : ((RemoteSource) reader.node()).fragments()) {
+      Fragment read = fragments.get(id);
+      fragments.set(id, new Fragment(id, read.root(), read.placement(), read.output(), true));
+    }
+    return reader;
+  }
+
   /** Ends a fragment, and returns what starts one more reader of it. */
   Supplier<Flow> share(Flow rows) {
     int id = end(rows, rows.isDistributed() ? Partitioning.SPREAD : Partitioning.GATHER);

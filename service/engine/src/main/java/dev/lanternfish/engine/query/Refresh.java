@@ -85,8 +85,7 @@ final class Refresh implements Submitter, CarryOver {
 
   /** Returns how many rows the view then has. */
   long run(boolean withData) {
-    List<WrittenFile> all = withData ? queries.write(bound.query(), table, Map.of()) : List.of();
-    files.unstage(scope.activity().id());
+    List<WrittenFile> all = withData ? write() : List.of();
     Map<String, WrittenFile> byLocation = Maps.uniqueIndex(all, table::locationOf);
     scope
         .transaction()
@@ -113,6 +112,15 @@ final class Refresh implements Submitter, CarryOver {
     long rows = all.stream().mapToLong(WrittenFile::rows).sum();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
+  }
+
+  private List<WrittenFile> write() {
+    try {
+      return queries.write(bound.query(), table, Map.of());
+    } finally {
+      scope.activity().detach();
+      files.unstage(scope.activity().id());
+    }
   }
 
   PlannedQuery plan() {

@@ -212,7 +212,7 @@ public final class StatementCatalog implements CatalogView {
         IntStream.range(0, names.size())
             .mapToObj(i -> new Column(names.get(i), source.columns().get(i).type()))
             .toList();
-    return new ScanSource.Table(source.name(), columns, source.metadataLocation());
+    return source.withColumns(columns);
   }
 
   @Override

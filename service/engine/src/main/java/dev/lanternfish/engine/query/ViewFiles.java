@@ -116,9 +116,13 @@ public final class ViewFiles {
     return new PieceLog(store, ROOT + statement + "/", 0, List.of(), _ -> {});
   }
 
-  /** What a failed refresh leaves is collected later. */
+  /** What it cannot delete now is collected later. */
   void unstage(String statement) {
-    store.list(ROOT + statement + "/").forEach(file -> store.delete(file.key()));
+    try {
+      store.list(ROOT + statement + "/").forEach(file -> store.delete(file.key()));
+    } catch (SqlException e) {
+      LOG.warn("Left the staged rows of statement {} for later: {}", statement, e.getMessage());
+    }
   }
 
   String write(Pieces pieces) {

@@ -38,7 +38,7 @@ public final class ExternalTables {
         path.endsWith(".metadata.json")
             ? metadata.pin(path)
             : current(locations.resolve(path), metadata);
-    return new ScanSource.Table(path, TableSchema.of(metadata.table(file)).plainColumns(), file);
+    return TableSchema.of(metadata.table(file)).source(path, file);
   }
 
   private static String current(Location folder, MetadataFiles metadata) {

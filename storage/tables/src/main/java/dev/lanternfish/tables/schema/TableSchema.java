@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.schema;
 
+import dev.lanternfish.plan.ScanSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -84,6 +85,12 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
   private static NestedField field(int id, TableColumn column, AtomicInteger lastId) {
     return NestedField.optional(
         id, column.name(), IcebergTypes.of(column.type(), lastId::incrementAndGet));
+  }
+
+  /** What a plan scans, for the table with this schema and metadata file. */
+  public ScanSource.Table source(String name, String metadataLocation) {
+    return new ScanSource.Table(
+        name, plainColumns(), metadataLocation, iceberg.columns().stream().map(NestedField::fieldId).toList());
   }
 
   public NestedField field(int position) {

@@ -133,6 +133,26 @@ class RebindingTest {
   }
 
   @Test
+  void aJobDoesNotBringBackAColumnThatWasDroppedDuringItsSecondTry() throws Exception {
+    cluster.gateway().configure(Map.of("stalled", true));
+    owner.run(
+        "SUBMIT JOB %1$s AS UPDATE digest SET body = ai_complete('[tag:%1$s] ' || id)".formatted(name));
+    other.run("ALTER TABLE digest ADD x text; UPDATE digest SET x = 'dropped'");
+    // The second try is stopped by its budget, on the snapshot that has the column.
+    other.run("INSERT INTO digest SELECT generate_series(5, 50)");
+    other.run("CANCEL JOB " + name);
+    cluster.gateway().configure(Map.of("stalled", false));
+    owner.run("SET max_model_calls = 30; RESUME JOB " + name);
+    assertFails(owner, "WAIT FOR JOB " + name, "53400");
+    other.run("ALTER TABLE digest DROP x; ALTER TABLE digest ADD x text");
+
+    owner.run("RESET max_model_calls; RESUME JOB " + name);
+
+    assertFails(owner, "WAIT FOR JOB " + name, "40001");
+    assertThat(other.number("SELECT count(x) FROM digest")).isZero();
+  }
+
+  @Test
   void aNewViewWhoseSourcesAreAlteredEndsOnOneSnapshot() throws Exception {
     assertThat(
             race(

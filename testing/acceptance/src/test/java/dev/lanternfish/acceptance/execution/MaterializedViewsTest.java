@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -117,6 +119,53 @@ class MaterializedViewsTest {
     assertThat(callsOf(refresh)).isEqualTo(1);
     assertThat(sql.rows("SELECT count(*), count(DISTINCT id) FROM small"))
         .containsExactly(List.of("202", "202"));
+  }
+
+  @Test
+  void aRefreshJoinsTheAnswersThatItGetsNow() throws Exception {
+    sql.run("SET model_error_policy = 'null'; SET model_cache = 'only'");
+    sql.run(
+        "CREATE MATERIALIZED VIEW joined AS SELECT id, ai_summarize(body) FROM tickets WHERE id % 3 IN (SELECT n FROM regions WHERE ai_complete(region) <> '')");
+    assertThat(sql.rows("TABLE joined")).isEmpty();
+
+    sql.run("RESET model_cache; REFRESH MATERIALIZED VIEW joined");
+
+    assertThat(sql.rows("TABLE joined")).hasSize(200);
+  }
+
+  @Test
+  void aRefreshDoesNotKeepADroppedColumnsValues() throws Exception {
+    String through = "CREATE OR REPLACE VIEW through AS SELECT id, %s AS body FROM tickets";
+    sql.run(through.formatted("body"));
+    sql.run("CREATE MATERIALIZED VIEW copied AS SELECT id, body, ai_summarize('' || id) FROM through");
+    sql.run(through.formatted("''::text"));
+    sql.run("ALTER TABLE tickets DROP body; ALTER TABLE tickets ADD body text");
+    sql.run(through.formatted("body"));
+
+    sql.run("REFRESH MATERIALIZED VIEW copied");
+
+    assertThat(sql.rows("SELECT count(*), count(body) FROM copied")).containsExactly(List.of("200", "0"));
+  }
+
+  @Test
+  void aViewThatJoinsAWithQueryToItselfUnderALimitHasAllItsRows() throws Exception {
+    sql.run("INSERT INTO tickets SELECT generate_series(201, 30000)");
+    sql.run(
+        """
+        CREATE MATERIALIZED VIEW pairs AS WITH x AS (SELECT id FROM tickets ORDER BY id LIMIT 30000)
+        SELECT * FROM (SELECT x.id, y.id AS other FROM x JOIN x y ON y.id = ascii(substr(ai_complete('note ' || x.id % 100), 2, 1)) LIMIT 100000) s
+        UNION ALL SELECT 0, 0""");
+    assertThat(sql.number("SELECT count(*) FROM pairs")).isEqualTo(30001);
+  }
+
+  @Test
+  void aRefreshThatFailsLeavesNoStagedRows() throws Exception {
+    assertFails(
+        "CREATE MATERIALIZED VIEW broken AS SELECT region, ai_summarize('REFUSEDROW' || body) FROM tickets JOIN regions ON n = id % 3",
+        "38000");
+    try (ObjectStore store = new DirectoryStore(cluster.dir().resolve("store"))) {
+      assertThat(store.list("views/")).noneMatch(file -> file.key().contains("/rows-"));
+    }
   }
 
   @Test
