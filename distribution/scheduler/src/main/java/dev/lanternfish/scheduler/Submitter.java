@@ -24,6 +24,12 @@ public interface Submitter {
     return 1;
   }
 
+  /**
+   * Called when a plan ends with nothing but failures at a call site, and the ledger has let that
+   * pass. Throws if an earlier run met some of them, since the ledger has not counted those.
+   */
+  default void checkFailuresWereJudged() {}
+
   /** Asked only of one that has {@link #pieces}. */
   default Optional<CarryOver> carryOver() {
     return Optional.empty();

@@ -62,7 +62,7 @@ class SqlParserTest {
           GRANT ALL ON MODEL small TO ana | Grant[privileges=[USAGE], on=Models[names=[small]], grantees=[ana]]
           REVOKE SELECT ON model FROM PUBLIC | Revoke[privileges=[SELECT], on=Tables[names=[model]], grantees=[public]]
           COPY s.t (a) FROM STDIN CSV HEADER DELIMITER AS ';' | CopyFrom[table=s.t, columns=[a], path=null, options={format=csv, header=true, delimiter=;}]
-          SET search_path TO a, "B" | SetSetting[name=search_path, value=a, B, local=false]
+          SET search_path TO a, "B" | SetSetting[name=search_path, value=a, "B", local=false]
           SET LOCAL TIME ZONE DEFAULT | SetSetting[name=timezone, value=null, local=true]
           BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY | Begin[modes=Modes[isolation=REPEATABLE_READ, readOnly=true]]
           ROLLBACK TO SAVEPOINT a | RollbackToSavepoint[name=a]

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
@@ -69,6 +70,7 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private final Services services;
   private final Jobs jobs;
+ private final Schedules schedules;
   private final JobMeters jobMeters;
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
@@ -105,7 +107,8 @@ public final class Coordinator implements Backend, AutoCloseable {
             limits);
     calls.reportTo(limits);
     jobs = new Jobs(services);
-    jobMeters = new JobMeters(jobs);
+    schedules = new Schedules(services, jobs);
+ jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
   }
 
@@ -249,13 +252,15 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   /** Any coordinator may, but only the keeper does, so that a run is planned once. */
-  public void startScheduledJobs(InstantSource clock) {
-    new Schedules(services, jobs).startDueRuns(clock);
+  public CompletableFuture<Void> startScheduledJobs(InstantSource clock) {
+ return schedules.startDueRuns(clock);
   }
 
   private void startScheduledJobs() {
     if (services.coordinators().isKeeper()) {
-      startScheduledJobs(InstantSource.system());
+      startScheduledJobs(InstantSource.system()).exceptionally(failure -> {
+ LOG.warn("A scheduled run stays due: {}", SqlException.from(failure).getMessage());
+ return null; });
     }
   }
 

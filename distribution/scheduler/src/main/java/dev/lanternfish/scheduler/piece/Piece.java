@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.piece;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.lanternfish.core.model.SiteOutcomes;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.model.Answer;
@@ -36,7 +38,17 @@ public record Piece(
     long writtenRows,
     long answers,
     Map<Answer.Reason, Long> failedRows,
-    boolean cut) {
+    boolean cut,
+    SiteOutcomes sites) {
+  /** What an earlier release stored has no outcomes by site. */
+  public Piece {
+    sites = requireNonNullElse(sites, SiteOutcomes.NONE);
+  }
+
+  public Piece(String stage, List<Long> units, int resumes, List<Split> files, List<byte[]> pages, List<Long> rowsByNode, long writtenRows, long answers, Map<Answer.Reason, Long> failedRows, boolean cut) {
+    this(stage, units, resumes, files, pages, rowsByNode, writtenRows, answers, failedRows, cut, SiteOutcomes.NONE);
+  }
+
   public long stagedRows() {
     return files.stream().mapToLong(Split::rows).sum();
   }
@@ -44,7 +56,7 @@ public record Piece(
   /** As a later statement keeps it, whose plan has not touched its rows. */
   public Piece carriedOver() {
     return new Piece(
-        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows, cut);
+        stage, units, resumes, files, pages, List.of(), writtenRows, answers, failedRows, cut, sites);
   }
 
   /** Those of a piece that ends in a TableWrite. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.tables.Split;
 import java.time.Duration;
@@ -39,6 +40,7 @@ public record Report(
       long writtenRows,
       long answers,
       Map<Answer.Reason, Long> failedRows,
+ SiteOutcomes sites,
       boolean exhausted,
       boolean waitsForQuota,
       List<byte[]> pages,

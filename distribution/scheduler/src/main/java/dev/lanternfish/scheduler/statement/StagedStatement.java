@@ -205,7 +205,7 @@ final class StagedStatement implements Execution {
     }
     failures.checkAtEnd(tally());
     close();
-    statement.checkAnswered();
+    statement.checkAnswered(tally());
     List<Piece> pieces = lastPieces();
     lineage.ifPresent(key -> carryOver.orElseThrow().finished(key, pieces));
     return pieces.stream().flatMap(piece -> piece.pages().stream()).iterator();
@@ -379,7 +379,8 @@ final class StagedStatement implements Execution {
             task.answers(),
             task.failedRows(),
             open.allowance.last()
-                && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows());
+                && task.files().stream().mapToLong(Split::rows).sum() == open.allowance.rows(),
+ task.sites());
     stage.coverage.finish(piece);
     storeFailure = null;
     if (recorder != null) {

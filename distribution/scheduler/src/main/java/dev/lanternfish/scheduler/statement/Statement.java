@@ -133,11 +133,14 @@ final class Statement {
   }
 
   /** Once it is closed. */
-  void checkAnswered() {
+  void checkAnswered(Tally tally) {
     if (calls instanceof StatementCalls books
         && books.objection().orElse(null) instanceof String why) {
       throw new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, why);
-    }
+ }
+ if (tally.sites().anySiteOnlyFailed()) {
+ submitter.checkFailuresWereJudged();
+ }
   }
 
   Map<Integer, CallStats> callsBySite() {

@@ -97,7 +97,7 @@ final class StreamingStatement implements Execution {
           failures.checkAtEnd(tally());
           finished = true;
           close();
-          statement.checkAnswered();
+          statement.checkAnswered(tally());
         }
       }
       return files.poll();

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -17,6 +18,7 @@ final class Tally {
   private long processedRows;
   private long writtenRows;
   private long answers;
+ private SiteOutcomes sites = SiteOutcomes.NONE;
 
   Tally(DistributedPlan plan) {
     rowsByNode =
@@ -30,12 +32,14 @@ final class Tally {
     for (Report.Task task : report.tasks()) {
       processedRows += task.processedRows();
       answers += task.answers();
+ sites = sites.plus(task.sites());
       add(task.fragment(), task.rowsByNode(), task.writtenRows(), task.failedRows());
     }
   }
 
   void add(int fragment, Piece piece) {
     answers += piece.answers();
+ sites = sites.plus(piece.sites());
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
 
@@ -55,7 +59,11 @@ final class Tally {
     return processedRows;
   }
 
-  long answers() {
+  SiteOutcomes sites() {
+ return sites;
+}
+
+ long answers() {
     return answers;
   }
 

@@ -225,6 +225,7 @@ final class Task {
         edges.writtenRows.sum(),
         counters.answers(),
         counters.failedRows(),
+ counters.sites(),
         readAhead().map(ahead -> ahead.exhausted().isDone()).orElse(false),
         counters.waitsForQuota(),
         whole ? requireNonNull(piece).pages() : List.of(),

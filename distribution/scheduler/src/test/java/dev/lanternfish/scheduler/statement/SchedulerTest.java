@@ -216,6 +216,28 @@ class SchedulerTest {
   }
 
   @Test
+  void aJobThatAdvancesAgainNoLongerWaitsForTheStore() {
+    TestNode worker = addWorker();
+    worker.beforeDataFile = SchedulerTest::cutOff;
+    TableWrite write = new TableWrite(numbers, create(COPY).writeTarget());
+    Execution job = start(write, root -> root, true);
+    CompletableFuture<List<List<Object>>> files = read(job, write.types());
+    eventually().until(() -> job.stats().waitingFor().isPresent());
+
+    AtomicInteger opened = new AtomicInteger();
+    worker.beforeDataFile =
+        () -> {
+          if (opened.incrementAndGet() == FILES / 2) {
+            released.join();
+          }
+        };
+
+    eventually().until(() -> opened.get() >= FILES / 2 && job.stats().waitingFor().isEmpty());
+    released.complete(null);
+    assertCopied(files);
+  }
+
+  @Test
   void aReplayedWriteDropsTheFilesOfTheLostAttempt() {
     CompletableFuture<Void> stuck = new CompletableFuture<>();
     addWorker().beforeDataFile = stuck::join;

@@ -1,5 +1,9 @@
 package dev.lanternfish.exec.call;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
+import java.util.Set;
+import dev.lanternfish.core.model.SiteOutcomes;
 import dev.lanternfish.core.model.Answer;
 import java.util.EnumMap;
 import java.util.Map;
@@ -9,7 +13,9 @@ import java.util.concurrent.atomic.LongAdder;
 /** What a task's call operators have done so far. Any thread may read it. */
 public final class CallCounters {
   private final Map<Answer.Reason, Long> failedRows = new EnumMap<>(Answer.Reason.class);
-  private final AtomicLong answers = new AtomicLong();
+  private final Map<Integer, Long> failedBySite = new HashMap<>();
+ private final Set<Integer> answeredSites = ConcurrentHashMap.newKeySet();
+ private final AtomicLong answers = new AtomicLong();
   private final AtomicLong waitingOperators = new AtomicLong();
   private final AtomicLong receivedRows = new AtomicLong();
   private final AtomicLong decidedRows = new AtomicLong();
@@ -62,8 +68,19 @@ public final class CallCounters {
     return received == 0 ? 1 : (double) decided / received;
   }
 
-  synchronized void failed(Answer.Reason reason) {
+  synchronized void failed(int site, Answer.Reason reason) {
     failedRows.merge(reason, 1L, Long::sum);
+    if (reason != Answer.Reason.NOT_STORED) {
+      failedBySite.merge(site, 1L, Long::sum);
+    }
+  }
+
+  void gotValue(int site) {
+answeredSites.add(site);
+  }
+
+  public synchronized SiteOutcomes sites() {
+    return new SiteOutcomes(Set.copyOf(answeredSites), Map.copyOf(failedBySite));
   }
 
   void received(int rows) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import dev.lanternfish.core.model.CallSite;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -277,12 +278,17 @@ final class CallOperator implements Operator {
   private void applyErrorPolicy(WaitingRow row) {
     int answers = 0;
     for (int i = 0; i < row.answers.length; i++) {
-      answers += row.answers[i] == null ? 0 : 1;
+      if (row.answers[i] == null) {
+        continue;
+      }
+      answers++;
+      CallSite site = requireNonNull(row.stop).questions().get(i).site();
       if (!(row.answers[i] instanceof Answer.RowFailure failure)) {
+        counters.gotValue(site.id());
         continue;
       }
       if (settings.failuresBecomeNull()) {
-        counters.failed(failure.reason());
+        counters.failed(site.id(), failure.reason());
         continue;
       }
       row.failure =
@@ -290,7 +296,7 @@ final class CallOperator implements Operator {
               SqlState.EXTERNAL_ROUTINE_EXCEPTION,
               "%s failed for a row: %s%s (SET model_error_policy = 'null' gives NULL for such rows)"
                   .formatted(
-                      requireNonNull(row.stop).questions().get(i).site().function().sqlName(),
+                      site.function().sqlName(),
                       Question.describe(failure),
                       route.describe(row, i)));
       if (!node.keepOrder()) {

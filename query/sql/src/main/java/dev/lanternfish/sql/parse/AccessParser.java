@@ -46,9 +46,8 @@ final class AccessParser {
       return Optional.of(new AccessStatement.DropOwned(roles, cascade));
     }
     if (tokens.accept("alter", "system", "set")) {
-      return Optional.of(
-          new AccessStatement.AlterSystem(
-              OptionParser.settingName(tokens), OptionParser.settingValue(tokens)));
+      String setting = OptionParser.settingName(tokens);
+ return Optional.of(new AccessStatement.AlterSystem(setting, OptionParser.settingValue(tokens, setting)));
     }
     if (tokens.accept("alter", "system", "reset")) {
       return Optional.of(new AccessStatement.AlterSystem(OptionParser.settingName(tokens), null));
@@ -74,8 +73,8 @@ final class AccessParser {
 
   private Statement alter(String name) {
     if (tokens.accept("set")) {
-      return new AccessStatement.AlterRoleSetting(
-          name, OptionParser.settingName(tokens), OptionParser.settingValue(tokens));
+      String setting = OptionParser.settingName(tokens);
+ return new AccessStatement.AlterRoleSetting(name, setting, OptionParser.settingValue(tokens, setting));
     }
     if (tokens.accept("reset")) {
       if (tokens.at("all")) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.parse;
 
+import dev.lanternfish.sql.statement.QualifiedName;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.parse.Token.Type;
@@ -71,10 +72,15 @@ final class OptionParser {
   }
 
   /** {@code = value} or {@code TO value}; null for DEFAULT. */
-  static @Nullable String settingValue(Tokens tokens) {
+  static @Nullable String settingValue(Tokens tokens, String setting) {
     if (!tokens.accept("to")) {
       tokens.expect("=");
     }
-    return tokens.accept("default") ? null : values(tokens, ", ");
+    if (tokens.accept("default")) {
+      return null;
+    }
+    return setting.equals("search_path")
+        ? String.join(", ", tokens.list(() -> QualifiedName.quoted(value(tokens))))
+        : values(tokens, ", ");
   }
 }

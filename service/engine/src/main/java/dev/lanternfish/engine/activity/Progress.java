@@ -59,6 +59,12 @@ public record Progress(
         fraction, rowsDone, estimatedCalls, calls, failedRows, activeSeconds, waitingFor, seconds);
   }
 
+  /** With other totals, and the same news of its packs. */
+  public Progress withSpending(CallStats total) {
+    CallStats merged = calls.plus(total.minus(calls));
+    return new Progress(fraction, rowsDone, estimatedCalls, merged, failedRows, activeSeconds, waitingFor, timeSpent);
+  }
+
   public double totalSeconds() {
     return timeSpent.values().stream().mapToDouble(Double::doubleValue).sum();
   }

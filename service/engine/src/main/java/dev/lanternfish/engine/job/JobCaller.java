@@ -74,7 +74,14 @@ record JobCaller(
   }
 
   @Override
-  public byte[] once(String name, Supplier<byte[]> make) {
+ public void checkFailuresWereJudged() {
+ if (files != null) {
+ files.checkFailuresWereJudged();
+}
+}
+
+ @Override
+ public byte[] once(String name, Supplier<byte[]> make) {
     return files == null ? make.get() : files.once(name, make);
   }
 

@@ -104,7 +104,7 @@ public final class JobCommands {
     // The open transaction protects the snapshot until the job's pin does.
     try (var trial = scope.services().begin()) {
       JobDefinition definition = start(wanted, scope.user(), trial);
-      var job = JobEntry.submitted(name, scope.user(), self());
+      var job = JobEntry.submitted(name, scope.user(), self(), Instant.now());
       commit(
           catalog -> {
             if (!isSubmitted(catalog, name, wanted)) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.expr.Expr;
@@ -113,10 +114,7 @@ public record JobDefinition(
         settings,
         processId,
         read(InstantSource.system()),
-        catalogVersion,
-        files,
-        meanings,
-        later);
+        catalogVersion, new TreeMap<>(files), meanings, later);
   }
 
   private static Instant read(InstantSource clock) {
@@ -157,8 +155,14 @@ public record JobDefinition(
   Meanings check(Services services, String user, Work trial) {
     var names = new MeaningLog(meaningsIn(trial.catalog(), user));
     var caller = new JobCaller(services.catalog(), user, this, trial, names, () -> true, null);
-    new Writes(new Scope(services, caller, new Activity(user, sql), parameters)).check(statement());
-    return names.all();
+    var activity = new Activity(user, sql);
+    Future<?> timeout = activity.cancelAfter(settings.duration(Setting.STATEMENT_TIMEOUT));
+    try {
+      new Writes(new Scope(services, caller, activity, parameters)).check(statement());
+      return names.all();
+    } finally {
+      timeout.cancel(false);
+    }
   }
 
   /** Adds a job, and pins the tables that its check has used. */

@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.core.model.CallStats;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.Activity;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch grows at each cancel, resumption and takeover
  * @param holder the coordinator that runs it, or last did
  * @param progress as last saved
+ * @param spentByEpoch what each run added to the spending; null until the first has saved it
  */
 public record JobEntry(
     String name,
@@ -32,8 +36,9 @@ public record JobEntry(
     Peer holder,
     Progress progress,
     @Nullable Failure failure,
-    @Nullable Instant ended) {
-  static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
+    @Nullable Instant ended,
+ @Nullable Map<Long, CallStats> spentByEpoch) {
+ static final Keyspace<JobEntry> KEYSPACE = Keyspace.of("job", JobEntry.class);
 
   public enum State {
     RUNNING,
@@ -42,13 +47,15 @@ public record JobEntry(
     CANCELLED
   }
 
-  static JobEntry submitted(String name, String user, Peer holder) {
+  JobEntry(String name, String queryId, String user, Instant submitted, State state, long epoch, Peer holder, Progress progress, @Nullable Failure failure, @Nullable Instant ended) {
+    this(name, queryId, user, submitted, state, epoch, holder, progress, failure, ended, null);
+  }
+
+  static JobEntry submitted(String name, String user, Peer holder, Instant time) {
     return new JobEntry(
         name,
         Activity.newId(),
-        user,
-        Instant.now(),
-        State.RUNNING,
+        user, time, State.RUNNING,
         1,
         holder,
         Progress.NONE,
@@ -91,15 +98,12 @@ public record JobEntry(
         submitted,
         State.RUNNING,
         epoch + 1,
-        coordinator,
-        progress,
-        null,
-        null);
+        coordinator, progress, null, null, spentByEpoch);
   }
 
   JobEntry ownedBy(String heir) {
     return new JobEntry(
-        name, queryId, heir, submitted, state, epoch + 1, holder, progress, failure, ended);
+        name, queryId, heir, submitted, state, epoch + 1, holder, progress, failure, ended, spentByEpoch);
   }
 
   JobEntry committed() {
@@ -122,16 +126,45 @@ public record JobEntry(
         Failure.of(error));
   }
 
-  /** Spending only grows, so figures that are behind those saved are ignored. */
+  /** With the figures of the run that started from this entry, which include this entry's. */
   JobEntry withProgress(Progress latest) {
-    return latest.calls().calls() < progress.calls().calls()
-        ? this
-        : new JobEntry(
-            name, queryId, user, submitted, state, epoch, holder, latest, failure, ended);
+    Map<Long, CallStats> spent = spending();
+    spent.merge(epoch, latest.calls().minus(progress.calls()), CallStats::plus);
+    return with(latest, spent);
+  }
+
+  /**
+   * Takes in what a run reports, which it made with {@link #withProgress}. Any run's spending
+   * counts, but the other figures are only those of the latest, and a commit makes them final.
+   */
+  JobEntry updatedBy(JobEntry report) {
+    if (!queryId.equals(report.queryId)) {
+      return this;
+    }
+    Map<Long, CallStats> spent = spending();
+    CallStats reported = report.spending().getOrDefault(report.epoch, CallStats.ZERO);
+    spent.merge(report.epoch, reported, (known, now) -> now.calls() < known.calls() ? known : now);
+    boolean latest = isRunning() ? epoch == report.epoch : state != State.COMMITTED && epoch == report.epoch + 1;
+    Progress figures = latest ? report.progress : progress;
+    CallStats total = spent.values().stream().reduce(CallStats.ZERO, CallStats::plus);
+    return with(figures.withSpending(total), spent);
+  }
+
+  private Map<Long, CallStats> spending() {
+    return new TreeMap<>(spentByEpoch == null ? Map.of(0L, progress.calls()) : spentByEpoch);
+  }
+
+  private JobEntry with(Progress figures, Map<Long, CallStats> spent) {
+    return new JobEntry(name, queryId, user, submitted, state, epoch, holder, figures, failure, ended, spent);
+  }
+
+  /** Whether the run that started from {@code started} committed the job. */
+  boolean wasCommittedBy(JobEntry started) {
+    return state == State.COMMITTED && queryId.equals(started.queryId) && epoch == started.epoch + 1;
   }
 
   private JobEntry ended(State outcome, @Nullable Failure error) {
     return new JobEntry(
-        name, queryId, user, submitted, outcome, epoch + 1, holder, progress, error, Instant.now());
+        name, queryId, user, submitted, outcome, epoch + 1, holder, progress, error, Instant.now(), spentByEpoch);
   }
 }

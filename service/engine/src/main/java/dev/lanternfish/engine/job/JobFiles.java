@@ -34,21 +34,32 @@ final class JobFiles {
   /**
    * The catalog's part, under the job's name.
    *
-   * @param resumes how often RESUME JOB has run it again
+   * @param resumes how often it has been run again with its failed rows forgotten
    * @param segments those of its {@link PieceLog}
+ * @param firstEpoch that of the run which SUBMIT or RESUME last started; 0 if it is unknown
    */
-  record Entry(int resumes, List<String> segments) {
+  record Entry(int resumes, List<String> segments, long firstEpoch) {
     static final Keyspace<Entry> KEYSPACE = Keyspace.of("job-pieces", Entry.class);
 
     static Entry of(Draft catalog, String job) {
-      return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of()));
+      return catalog.get(KEYSPACE, job).orElse(new Entry(0, List.of(), 1));
+    }
+  }
+
+  /** Ends a try that has to be repeated with its failed rows forgotten. */
+  static final class UnjudgedFailures extends SqlException {
+    UnjudgedFailures() {
+      super(SqlState.SERIALIZATION_FAILURE, "all rows of a call site failed, some in an earlier run");
     }
   }
 
   private final Catalog catalog;
   private final ObjectStore store;
   private final JobEntry job;
-  private final Supplier<PieceLog> pieces = Suppliers.memoize(this::openLog);
+  private volatile Supplier<PieceLog> pieces = Suppliers.memoize(this::openLog);
+
+ /** Whether the present try is the first since its failed rows were last forgotten. */
+ private volatile boolean firstTry;
 
   /**
    * @param job as it stood when the run got it
@@ -56,7 +67,33 @@ final class JobFiles {
   JobFiles(Services services, JobEntry job) {
     this.catalog = services.catalog();
     this.store = services.storage().store();
+ firstTry = Entry.of(new Draft(catalog.cached()), job.name()).firstEpoch() == job.epoch();
     this.job = job;
+  }
+
+  
+
+  void startAgain() {
+    firstTry = false;
+  }
+
+  void checkFailuresWereJudged() {
+    if (!firstTry) {
+      throw new UnjudgedFailures();
+    }
+  }
+
+  /** Has the next try ask about the failed rows again, as RESUME JOB does. */
+  void forgetFailures() {
+    Edit forget =
+        latest -> {
+          job.requireHeld(latest);
+          Entry entry = Entry.of(latest, job.name());
+          latest.put(Entry.KEYSPACE, job.name(), new Entry(entry.resumes() + 1, entry.segments(), 0));
+        };
+    catalog.commit(forget::changeOf);
+    pieces = Suppliers.memoize(this::openLog);
+    firstTry = true;
   }
 
   private static String folder(JobEntry job) {
@@ -77,8 +114,8 @@ final class JobFiles {
     Edit link =
         latest -> {
           job.requireHeld(latest);
-          int resumes = Entry.of(latest, job.name()).resumes();
-          latest.put(Entry.KEYSPACE, job.name(), new Entry(resumes, segments));
+          Entry entry = Entry.of(latest, job.name());
+          latest.put(Entry.KEYSPACE, job.name(), new Entry(entry.resumes(), segments, entry.firstEpoch()));
         };
     catalog.commit(link::changeOf);
   }
@@ -111,8 +148,8 @@ final class JobFiles {
     catalog.put(
         Entry.KEYSPACE,
         job.name(),
-        new Entry(entry.resumes() + 1, damaged ? List.of() : entry.segments()));
-  }
+        new Entry(entry.resumes() + 1, damaged ? List.of() : entry.segments(), job.epoch() + 1));
+ }
 
   /** A part of the commit or of DROP JOB. */
   static void release(Draft catalog, String job) {

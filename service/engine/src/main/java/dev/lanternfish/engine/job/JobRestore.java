@@ -23,7 +23,7 @@ public final class JobRestore {
             }
             catalog
                 .get(JobFiles.Entry.KEYSPACE, job.name())
-                .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of()))
+                .map(pieces -> new JobFiles.Entry(pieces.resumes(), List.of(), 0))
                 .ifPresent(none -> catalog.put(JobFiles.Entry.KEYSPACE, job.name(), none));
           }
         };

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -95,23 +96,27 @@ final class JobRun {
     Uninterruptibles.joinUninterruptibly(thread, timeout);
   }
 
-  /** Saves this run's figures, unless the job has committed or its name is now another's. */
+  /** The job as this run has it now. */
+  JobEntry report() {
+    return job.withProgress(progress());
+  }
+
+  /** Saves this run's figures, unless the job's name is now another's. */
   void saveProgress(Draft catalog) {
     saveProgress(catalog, IDLE_SAVE_SECONDS);
   }
 
   private void saveProgress(Draft catalog, double leastSeconds) {
-    Progress progress = progress();
-    catalog
-        .get(JobEntry.KEYSPACE, job.name())
-        .filter(
-            now -> now.queryId().equals(job.queryId()) && now.state() != JobEntry.State.COMMITTED)
-        .filter(
-            now ->
-                now.progress().calls().calls() < progress.calls().calls()
-                    || now.progress().fraction() < progress.fraction()
-                    || now.progress().totalSeconds() + leastSeconds < progress.totalSeconds())
-        .ifPresent(now -> catalog.put(JobEntry.KEYSPACE, job.name(), now.withProgress(progress)));
+    if (catalog.get(JobEntry.KEYSPACE, job.name()).orElse(null) instanceof JobEntry now) {
+      JobEntry updated = now.updatedBy(report());
+      Progress saved = now.progress();
+      Progress latest = updated.progress();
+      if (saved.calls().calls() < latest.calls().calls()
+          || saved.fraction() < latest.fraction()
+          || saved.totalSeconds() + leastSeconds < latest.totalSeconds()) {
+        catalog.put(JobEntry.KEYSPACE, job.name(), updated);
+      }
+    }
   }
 
   private void run(BooleanSupplier fresh) {
@@ -123,11 +128,24 @@ final class JobRun {
       JobFiles.deleteSoon(services, job);
       services.activities().end(activity, null);
     } catch (RuntimeException | Error e) {
-      SqlException error = SqlException.from(e);
-      services.activities().end(activity, error);
-      record(error);
+      end(SqlException.from(e));
     } finally {
       timeout.cancel(false);
+    }
+  }
+
+  /** A run whose commit's reply was lost may learn of its success only by losing the job. */
+  private void end(SqlException error) {
+    Optional<JobEntry> receipt =
+        new Draft(services.catalog().cached())
+            .get(JobEntry.KEYSPACE, job.name())
+            .filter(now -> now.wasCommittedBy(job));
+    if (receipt.isPresent()) {
+      activity.countRows(receipt.get().progress().rowsDone() - activity.rows());
+      services.activities().end(activity, null);
+    } else {
+      services.activities().end(activity, error);
+      record(error);
     }
   }
 
@@ -135,24 +153,34 @@ final class JobRun {
   private void runUntilCommitted(BooleanSupplier fresh) {
     int setbacks = 0;
     double furthest = 0;
+ boolean forgetFailures = false;
     while (true) {
       try {
-        writeAndCommit(fresh);
+ if (forgetFailures) {
+ files.forgetFailures();
+ forgetFailures = false;
+ }
+ writeAndCommit(fresh);
         return;
       } catch (RuntimeException e) {
         SqlException error = SqlException.from(e);
         activity.detach();
         activity.countRows(-activity.rows());
-        activity.checkNotCancelled();
+ activity.checkNotCancelled();
         if (error instanceof ConflictException conflict && conflict.race().isPresent()) {
           LOG.info(
               "Job {} goes on with its target as it now is: {}", job.name(), error.getMessage());
           activity.waitFor("other writers: " + error.getMessage());
           races.lost(conflict.race().get(), names.all());
-        } else if (Failure.passes(error)) {
+        } else if (error instanceof JobFiles.UnjudgedFailures) {
+ LOG.info("Job {} asks again: {}", job.name(), error.getMessage());
+ forgetFailures = true;
+ } else if (Failure.passes(error)) {
+ files.startAgain();
           activity.waitFor("the store: " + error.getMessage());
         } else if (isSetback(error) && ++setbacks <= MAX_SETBACKS) {
           LOG.info("Job {} starts over: {}", job.name(), error.getMessage());
+ files.startAgain();
         } else {
           throw e;
         }
@@ -190,7 +218,7 @@ final class JobRun {
     catalog.put(
         JobEntry.KEYSPACE,
         job.name(),
-        now.withProgress(progress().completed(activity.rows())).committed());
+        now.updatedBy(job.withProgress(progress().completed(activity.rows()))).committed());
     JobFiles.release(catalog, job.name());
   }
 

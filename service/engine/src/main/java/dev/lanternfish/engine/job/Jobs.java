@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.Coordinators;
@@ -42,7 +44,7 @@ public final class Jobs {
 
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
-  private static final Method<Boolean, JobEntry[]> CLAIMS =
+  static final Method<Boolean, JobEntry[]> CLAIMS =
       new Method<>("jobs.claims", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
   private static final Method<Boolean, JobEntry[]> RUNNING =
       new Method<>("jobs.running", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
@@ -56,7 +58,8 @@ public final class Jobs {
   private final Map<String, JobRun> runs = new ConcurrentHashMap<>();
   private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
-  private volatile long vouchedNanos = confirmedNanos;
+  private volatile long answeredNanos = confirmedNanos;
+ private volatile long vouchedNanos = confirmedNanos;
   private volatile long appliedVersion = -1;
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
@@ -64,7 +67,7 @@ public final class Jobs {
 
   public Jobs(Services services) {
     this.services = services;
-    services.coordinators().answer(CLAIMS, _ -> readsCatalog() ? running() : new JobEntry[0]);
+    services.coordinators().answer(CLAIMS, _ -> reachesStore() ? running() : new JobEntry[0]);
     services.coordinators().answer(RUNNING, _ -> running());
     services.coordinators().answer(CHANGED, this::applyChange);
     services.coordinators().answer(VERSION, _ -> services.catalog().cached().version());
@@ -76,7 +79,8 @@ public final class Jobs {
     services.catalog().snapshot();
     apply();
     confirmedNanos = asked;
-  }
+ answeredNanos = System.nanoTime();
+ }
 
   /** Acts on the newest catalog that this coordinator has. */
   private synchronized void apply() {
@@ -154,19 +158,18 @@ public final class Jobs {
 
   /** The jobs that the user may see, with their holders' latest figures. */
   public static List<JobEntry> list(Scope scope) {
-    Map<String, Progress> live = new HashMap<>();
+    Map<String, JobEntry> live = new HashMap<>();
     scope.services().coordinators().askAll(RUNNING, true).stream()
         .flatMap(Arrays::stream)
-        .forEach(claim -> live.put(claim.queryId(), claim.progress()));
-    Principal viewer = scope.principal();
+        .forEach(report -> live.merge(report.queryId(), report, BinaryOperator.maxBy(Comparator.comparingLong(JobEntry::epoch))));
+
+  Principal viewer = scope.principal();
     var catalog = new Draft(scope.services().catalog().cached());
     return JobEntry.allRuns(catalog)
         .filter(job -> viewer.oversees(job.user()))
         .map(
             job ->
-                job.isRunning()
-                    ? job.withProgress(live.getOrDefault(job.queryId(), job.progress()))
-                    : job)
+                job.isRunning() ? job.updatedBy(live.getOrDefault(job.queryId(), job)) : job)
         .toList();
   }
 
@@ -214,7 +217,7 @@ public final class Jobs {
           job.name(),
           new JobRun(
               services,
-              last != null && job.isHeldBy(last.job()) ? job.withProgress(last.progress()) : job,
+              last != null && job.isHeldBy(last.job()) ? job.updatedBy(last.report()) : job,
               catalog.require(JobDefinition.KEYSPACE, job.name()),
               this::isFresh));
     }
@@ -226,7 +229,7 @@ public final class Jobs {
     Edit take =
         catalog ->
             seen.held(catalog)
-                .map(now -> now.withProgress(seen.progress()).runningOn(self))
+                .map(now -> now.updatedBy(seen).runningOn(self))
                 .ifPresent(taken -> catalog.put(JobEntry.KEYSPACE, taken.name(), taken));
     services.catalog().commit(take::changeOf);
     reconcile();
@@ -253,7 +256,7 @@ public final class Jobs {
 
   private JobEntry[] running() {
     return liveRuns().stream()
-        .map(run -> run.job().withProgress(run.progress()))
+        .map(JobRun::report)
         .toArray(JobEntry[]::new);
   }
 
@@ -263,6 +266,11 @@ public final class Jobs {
 
   private boolean readsCatalog() {
     return System.nanoTime() - confirmedNanos < FRESHNESS.toNanos();
+  }
+
+  /** A store that answers slowly is slow for the others too, so it is no reason to give up a job. */
+  private boolean reachesStore() {
+    return System.nanoTime() - answeredNanos < FRESHNESS.toNanos();
   }
 
   private boolean isOurs(JobEntry job) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import java.util.stream.Stream;
+import java.time.Duration;
 import dev.lanternfish.engine.catalog.Draft;
 import dev.lanternfish.engine.catalog.Keyspace;
 import dev.lanternfish.engine.query.Meanings;
@@ -25,7 +27,9 @@ public record Schedule(
   /** Its earlier runs, by the path of its name and their query ids. */
   static final Keyspace<JobEntry> RUNS = Keyspace.of("schedule-run", JobEntry.class);
 
-  public String sql() {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+ public String sql() {
     return template.sql();
   }
 
@@ -51,6 +55,21 @@ public record Schedule(
     return new Schedule(name, user, cron, template, Ticks.after(time, cron, timeZone()));
   }
 
+  /**
+   * Whether a tick that has had no run comes before the next run, as it does once a clock that was
+   * ahead is right again. A clock that is behind finds a run for its tick.
+   */
+  boolean skipsATick(Draft catalog, Instant now) {
+    if (next == null || !next.isAfter(now.plus(MINUTE))) {
+      return false;
+    }
+    Instant tick = Ticks.after(now, cron, timeZone());
+    return tick.isBefore(next)
+        && Stream.concat(earlierRuns(catalog).stream(), catalog.get(JobEntry.KEYSPACE, name).stream())
+            .map(JobEntry::submitted)
+            .noneMatch(time -> !time.isBefore(tick) && time.isBefore(tick.plus(MINUTE)));
+  }
+
   Schedule paused() {
     return new Schedule(name, user, cron, template, null);
   }
@@ -59,9 +78,7 @@ public record Schedule(
     return new Schedule(name, heir, cron, template, next);
   }
 
-  Schedule withPolicyAndBudgetsOf(Settings settings) {
-    return new Schedule(name, user, cron, template.withPolicyAndBudgetsOf(settings), next);
-  }
+  
 
   void put(Draft catalog) {
     catalog.put(KEYSPACE, name, this);

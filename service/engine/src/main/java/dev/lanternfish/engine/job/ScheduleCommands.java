@@ -92,14 +92,9 @@ final class ScheduleCommands {
 
   /** Returns whether the name is that of a schedule that was paused. */
   boolean resume(String name) {
-    Settings settings = scope.caller().settings();
-    return change(
-            name,
-            schedule ->
-                schedule.next() == null
-                    ? schedule.dueAfter(Instant.now()).withPolicyAndBudgetsOf(settings)
-                    : schedule)
-        .filter(before -> before.next() == null)
+    return change(name, schedule -> schedule.next() == null ? schedule.dueAfter(Instant.now()) : schedule)
+
+  .filter(before -> before.next() == null)
         .isPresent();
   }
 

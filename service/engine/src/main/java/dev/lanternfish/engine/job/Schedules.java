@@ -1,5 +1,13 @@
 package dev.lanternfish.engine.job;
 
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.Set;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.Services;
 import dev.lanternfish.engine.catalog.Draft;
@@ -26,12 +34,19 @@ public final class Schedules {
   public static final Duration INTERVAL = Duration.ofSeconds(1);
 
   private static final int KEPT_RUNS = 60;
+ private static final int STARTS_PER_USER = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
-  private record Start(JobEntry run, JobDefinition definition) {}
+  /** Tells a schedule from a dropped one of its name. */
+ private record Submission(String name, Instant time) {}
+
+ private record Start(JobEntry run, JobDefinition definition) {}
 
   private final Services services;
   private final Jobs jobs;
+  private final Set<Submission> busy = ConcurrentHashMap.newKeySet();
+  private final LoadingCache<String, Semaphore> shares =
+      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
 
   public Schedules(Services services, Jobs jobs) {
     this.services = services;
@@ -46,23 +61,53 @@ public final class Schedules {
             .toList();
   }
 
-  /** One that cannot start for now stays due, and its error is thrown after the others' turns. */
-  public void startDueRuns(InstantSource clock) {
-    SqlException trouble = null;
+  /**
+   * Starts each due run on a thread of its own, so that none holds up another user's.
+   *
+   * @return completes once all have had their turn, with the error of any that stays due
+   */
+  public CompletableFuture<Void> startDueRuns(InstantSource clock) {
     var catalog = new Draft(services.catalog().cached());
+    List<CompletableFuture<Void>> turns = new ArrayList<>();
     for (Schedule schedule : catalog.list(Schedule.KEYSPACE)) {
-      if (isDue(catalog, schedule, clock.instant())
-          && jobs.runningJobs().size() < Jobs.MAX_RUNNING) {
-        try {
-          start(schedule, clock);
-        } catch (SqlException e) {
-          trouble = e;
-        }
+      Instant now = clock.instant();
+      if (isDue(catalog, schedule, now)) {
+        turns.add(inTurn(schedule, () -> start(schedule, clock)));
+      } else if (schedule.skipsATick(catalog, now)) {
+        turns.add(inTurn(schedule, () -> moveBack(schedule, now)));
       }
     }
-    if (trouble != null) {
-      throw trouble;
+    return CompletableFuture.allOf(turns.toArray(CompletableFuture[]::new));
+  }
+
+  /** Does nothing if the schedule's last turn has not ended. */
+  private CompletableFuture<Void> inTurn(Schedule schedule, Runnable step) {
+    var key = new Submission(schedule.name(), schedule.template().now());
+    if (!busy.add(key)) {
+      return CompletableFuture.completedFuture(null);
     }
+    Semaphore share = shares.getUnchecked(schedule.user());
+    return CompletableFuture.runAsync(
+        () -> {
+          share.acquireUninterruptibly();
+          try {
+            step.run();
+          } finally {
+            share.release();
+            busy.remove(key);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private void moveBack(Schedule seen, Instant now) {
+    Edit move =
+        catalog ->
+            catalog
+                .get(Schedule.KEYSPACE, seen.name())
+                .filter(latest -> latest.skipsATick(catalog, now))
+                .ifPresent(latest -> latest.dueAfter(now).put(catalog));
+    services.catalog().commit(move::changeOf);
   }
 
   private static boolean isDue(Draft catalog, Schedule schedule, Instant now) {
@@ -74,7 +119,7 @@ public final class Schedules {
   private void start(Schedule due, InstantSource clock) {
     try (var trial = services.begin()) {
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, clock.instant())) {
+      if (!isDue(trial.catalog(), due, clock.instant()) || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
       Start checked = check(due, trial, clock);
@@ -113,14 +158,14 @@ public final class Schedules {
    * is at fault.
    */
   private Start check(Schedule due, Work trial, InstantSource clock) {
-    JobEntry run = JobEntry.submitted(due.name(), due.user(), services.coordinators().self());
+    JobEntry run = JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant());
     JobDefinition template =
         due.template().with(due.template().meaningsIn(trial.catalog(), due.user()));
     try {
       JobDefinition definition = template.startingOn(trial, clock);
       return new Start(run, definition.with(definition.check(services, due.user(), trial)));
-    } catch (RuntimeException e) {
-      SqlException error = SqlException.from(e);
+    } catch (RuntimeException | StackOverflowError e) {
+ SqlException error = SqlException.from(e);
       if (Failure.passes(error)) {
         throw e;
       }

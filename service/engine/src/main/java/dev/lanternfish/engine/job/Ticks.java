@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.job;
 
+import java.util.regex.Pattern;
+import java.util.List;
+import java.time.zone.ZoneRules;
+import java.time.ZoneOffset;
+import java.time.LocalDateTime;
+import java.time.Duration;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
@@ -15,6 +21,10 @@ final class Ticks {
   private static final CronParser PARSER =
       new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
   private static final int MAX_LENGTH = 500;
+  private static final Duration NEAR = Duration.ofHours(3);
+
+  /** The parser takes SUN for day 7, which cannot start a range. */
+  private static final Pattern FROM_SUNDAY = Pattern.compile("(?i)\\bSUN(?=-(?!SUN))");
 
   private Ticks() {}
 
@@ -27,16 +37,36 @@ final class Ticks {
   static Instant after(Instant time, String cron, ZoneId zone) {
     ExecutionTime ticks = parse(cron);
     boolean everyHour = cron.strip().split("\\s+", -1)[1].equals("*");
-    ZonedDateTime local = time.atZone(zone);
-    // A fixed offset counts hours as they pass, or as the clock face shows them.
-    ZonedDateTime tick = local.withFixedOffsetZone();
-    while (true) {
-      tick = ticks.nextExecution(tick).orElseThrow(() -> invalid(cron, "that time never comes"));
-      Instant instant = (everyHour ? tick : tick.toLocalDateTime().atZone(zone)).toInstant();
-      if (instant.isAfter(time)) {
-        return instant;
+    ZoneRules rules = zone.getRules();
+    // Near a change of clocks, the ticks do not come in the order of the clock face.
+    ZonedDateTime face = faceAt(time, zone).minus(shiftNear(time, rules));
+    Instant first = null;
+    while (first == null || face.isBefore(faceAt(first, zone).plus(shiftNear(first, rules)))) {
+      face = ticks.nextExecution(face).orElseThrow(() -> invalid(cron, "that time never comes"));
+      LocalDateTime local = face.toLocalDateTime();
+      List<Instant> instants =
+          everyHour
+              ? rules.getValidOffsets(local).stream().map(local::toInstant).toList()
+              : List.of(local.atZone(zone).toInstant());
+      for (Instant instant : instants) {
+        if (instant.isAfter(time) && (first == null || instant.isBefore(first))) {
+          first = instant;
+        }
       }
     }
+    return first;
+  }
+
+  /** What the zone's clocks show, in a zone whose clocks never change. */
+  private static ZonedDateTime faceAt(Instant time, ZoneId zone) {
+    return time.atZone(zone).withZoneSameLocal(ZoneOffset.UTC);
+  }
+
+  private static Duration shiftNear(Instant time, ZoneRules rules) {
+    return Duration.ofSeconds(
+            rules.getOffset(time.plus(NEAR)).getTotalSeconds()
+                - rules.getOffset(time.minus(NEAR)).getTotalSeconds())
+        .abs();
   }
 
   private static ExecutionTime parse(String cron) {
@@ -44,7 +74,7 @@ final class Ticks {
       throw invalid("...", "it is longer than " + MAX_LENGTH + " characters");
     }
     try {
-      return ExecutionTime.forCron(PARSER.parse(cron));
+      return ExecutionTime.forCron(PARSER.parse(FROM_SUNDAY.matcher(cron).replaceAll("0")));
     } catch (IllegalArgumentException e) {
       throw invalid(cron, String.valueOf(e.getMessage()));
     }

@@ -71,7 +71,7 @@ public record Meanings(@Nullable List<String> searchPath, List<Meaning> names) {
     }
     // On the same path, a table that has since come to hide this one does not change the statement.
     boolean settled = path.equals(searchPath) || BuiltInTables.isSchema(name.schema());
-    return Stream.concat(Stream.of(temporary), settled ? Stream.empty() : path.stream())
+    return Names.visibleSchemas(path, temporary).stream().filter(schema -> !settled || schema.equals(temporary) || schema.equals(name.schema()))
         .filter(schema -> !name.entriesIn(catalog, schema).isEmpty())
         .findFirst()
         .map(name.schema()::equals)

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Predicate;
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -46,27 +48,26 @@ public final class Names {
         .searchPath(
             () ->
                 usableSchemas(
-                    caller.settings().searchPath(scope.user()),
+                    Lists.transform(caller.settings().searchPath(scope.user()), name -> name.equals(TEMPORARY_ALIAS) ? temporarySchema() : name),
                     scope.catalog(),
                     caller.definitions(),
-                    scope.principal()));
-  }
+                    scope.principal(), temporarySchema()::equals));
+ }
 
   /** What {@link #searchPath} gave a session with these settings, under this catalog. */
   public static List<String> searchPathIn(Draft catalog, Settings settings, String user) {
     List<String> path = settings.searchPath(user);
     return catalog.contains(Keyspace.ROLES, user)
-        ? usableSchemas(path, catalog, catalog, Principal.of(catalog, user))
+        ? usableSchemas(path, catalog, catalog, Principal.of(catalog, user), _ -> false)
         : path;
   }
 
   private static List<String> usableSchemas(
-      List<String> path, Draft catalog, Draft definitions, Principal principal) {
+      List<String> path, Draft catalog, Draft definitions, Principal principal, Predicate<String> isTemporary) {
     return path.stream()
         .filter(
             name ->
-                BuiltInTables.isSchema(name)
-                    || (catalog.contains(Keyspace.SCHEMAS, name)
+                BuiltInTables.isSchema(name) || isTemporary.test(name) || (catalog.contains(Keyspace.SCHEMAS, name)
                         && new Need.OnSchema(name, Privilege.USAGE).isMet(definitions, principal)))
         .distinct()
         .toList();
@@ -74,8 +75,13 @@ public final class Names {
 
   /** Every schema in which a bare name is looked for, in order. */
   public List<String> visibleSchemas() {
+    return visibleSchemas(searchPath(), temporarySchema());
+  }
+
+  /** The temporary schema and pg_catalog come first, unless the path gives them a place. */
+  static List<String> visibleSchemas(List<String> path, String temporary) {
     return Stream.concat(
-            Stream.of(temporarySchema(), BuiltInTables.PG_CATALOG), searchPath().stream())
+            Stream.of(temporary, BuiltInTables.PG_CATALOG).filter(schema -> !path.contains(schema)), path.stream())
         .toList();
   }
 
@@ -196,8 +202,11 @@ public final class Names {
           "cannot create temporary relation in non-temporary schema");
     }
     String schema = written == null ? currentSchema().orElseThrow(Names::noSchema) : written;
-    if (BuiltInTables.isSchema(schema)) {
-      throw builtIn(schema);
+    if (schema.equals(temporarySchema())) {
+ return schema;
+ }
+ if (BuiltInTables.isSchema(schema)) {
+ throw builtIn(schema);
     }
     scope.catalog().require(Keyspace.SCHEMAS, schema);
     scope.require(new Need.OnSchema(schema, Privilege.CREATE));

@@ -163,7 +163,12 @@ final class Refresh implements Submitter, CarryOver {
   }
 
   @Override
-  public Optional<PieceLog> pieces() {
+ public void checkFailuresWereJudged() {
+ scope.caller().checkFailuresWereJudged();
+}
+
+ @Override
+ public Optional<PieceLog> pieces() {
     return Optional.of(log.get());
   }
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.session;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.lanternfish.engine.activity.Progress;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -129,7 +131,8 @@ final class PortalRunner {
   private Optional<String> attempt(
       Portal portal, MeaningLog names, boolean resumed, long maxRows, BooleanSupplier isLast) {
     Statement statement = requireNonNull(portal.statement());
-    boolean described = portal.shape().isPresent();
+    Activity activity = requireNonNull(portal.activity());
+ boolean described = portal.shape().isPresent();
     Result result = resumed ? portal.cursor().rows() : open(portal, statement, names, maxRows);
     if (!described) {
       portal.shape().ifPresent(client::describe);
@@ -137,7 +140,7 @@ final class PortalRunner {
     Optional<String> tag =
         switch (result) {
           case Result.Command command -> Optional.of(command.tag());
-          case Result.Rows _ -> send(portal, requireNonNull(portal.activity()), maxRows, isLast);
+          case Result.Rows _ -> send(portal, activity, maxRows, isLast);
         };
     if (tag.isPresent() && isLast.getAsBoolean()) {
       transaction.commitIfImplicit();
@@ -146,7 +149,7 @@ final class PortalRunner {
           .rerun()
           .add(
               new Rerun.Told(
-                  statement, portal.parameters(), names, transaction.allSettings(), tag.get()));
+                  statement, portal.parameters(), names, transaction.allSettings(), tag.get(), activity.id(), portal.text(), new AtomicReference<>(activity.progress().calls())));
     }
     return tag;
   }
@@ -161,9 +164,27 @@ final class PortalRunner {
             told -> transaction.withSettings(told.settings(), () -> repeat(activity, told)));
   }
 
-  private String repeat(Activity activity, Rerun.Told told) {
-    Scope scope = session.startStatement(activity, told.parameters(), told.names());
-    return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
+  /** Runs an earlier statement again, under its own id, budget, timeout and record. */
+  private String repeat(Activity waiting, Rerun.Told told) {
+    var activity =
+        new Activity(told.id(), session.user(), null, told.text(), Progress.NONE.withSpending(requireNonNull(told.spent().get())));
+    follow(activity, told.statement(), Dispatcher.isListed(told.statement()));
+    waiting.standFor(activity);
+    Future<?> timeout = activity.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
+    current = activity;
+    try {
+      Scope scope = session.startStatement(activity, told.parameters(), told.names());
+      return ((Result.Command) dispatcher.run(scope, told.statement(), Long.MAX_VALUE)).tag();
+    } catch (RuntimeException | Error e) {
+      activities.end(activity, SqlException.from(e));
+      throw e;
+    } finally {
+      timeout.cancel(false);
+      current = waiting;
+      waiting.reportProgressOf(waiting::progress);
+      activities.end(activity, null);
+      told.spent().set(activity.progress().calls());
+    }
   }
 
   /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */

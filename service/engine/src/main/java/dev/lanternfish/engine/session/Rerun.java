@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.session;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -36,13 +38,17 @@ final class Rerun {
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
   private static final long MAX_KEPT_CHARACTERS = 1 << 20;
 
-  /** A statement whose tag the client has been sent. */
+  /**
+ * A statement whose tag the client has been sent.
+ *
+ * @param id with which it finds its own samples again
+ * @param spent by all its runs so far
+ */
   record Told(
       Statement statement,
       List<Expr.Constant> parameters,
       MeaningLog names,
-      SessionSettings settings,
-      String tag) {}
+      SessionSettings settings, String tag, String id, String text, AtomicReference<CallStats> spent) {}
 
   private final List<Told> told = new ArrayList<>();
   private long keptCharacters;
@@ -76,7 +82,7 @@ final class Rerun {
   void add(Told done) {
     if (possible && isRepeatable(done.statement())) {
       told.add(done);
-      keptCharacters += done.statement() instanceof DataStatement data ? data.sql().length() : 100;
+      keptCharacters += done.text().length();
       done.parameters().forEach(parameter -> keptCharacters += size(parameter.value()));
       if (keptCharacters > MAX_KEPT_CHARACTERS) {
         giveUp();

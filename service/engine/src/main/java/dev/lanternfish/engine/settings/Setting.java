@@ -35,7 +35,7 @@ public enum Setting {
   // There is no compiler to turn off, but asyncpg does so before it looks up a type.
   JIT("jit", "off", SettingValues::onOff),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", SettingValues.only("scram-sha-256")),
-  SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+  SEARCH_PATH("search_path", "\"$user\", public", SearchPath::parse),
   QUERY_TAG("query_tag", "", UnaryOperator.identity()),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
   TIME_ZONE("TimeZone", "UTC", SettingValues::timeZone),

@@ -71,17 +71,7 @@ public record Settings(Map<Setting, String> values) {
 
   /** The schemas of {@code search_path}, whether they exist or not. */
   public List<String> searchPath(String user) {
-    return Splitter.on(',')
-        .trimResults()
-        .omitEmptyStrings()
-        .splitToStream(get(Setting.SEARCH_PATH))
-        .map(
-            name ->
-                name.length() > 1 && name.startsWith("\"") && name.endsWith("\"")
-                    ? name.substring(1, name.length() - 1)
-                    : name)
-        .map(name -> name.equals("$user") ? user : name)
-        .toList();
+    return SearchPath.schemas(get(Setting.SEARCH_PATH)).stream().map(name -> name.equals("$user") ? user : name).toList();
   }
 
   public ModelSettings models() {

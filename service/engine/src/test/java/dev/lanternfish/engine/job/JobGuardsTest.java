@@ -1,5 +1,11 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.net.Peer;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.Claim;
+import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.engine.activity.QueryInfo;
+import dev.lanternfish.engine.activity.Progress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -48,6 +54,57 @@ class JobGuardsTest {
     second.run("RESUME JOB nightly");
 
     assertThat(second.nextPlan().context.models().budget().calls()).isEqualTo(150);
+  }
+
+  @Test
+  void aDeposedRunAddsItsSpendingAndLeavesTheReceiptToItsSuccessor() throws Exception {
+    first.run(SUBMIT);
+    ScriptedCoordinator.Plan deposed = first.nextPlan();
+    second.change("nightly", job -> job.stoppedBy(Activity.cancelledByUser()));
+    second.run("RESUME JOB nightly");
+    ScriptedCoordinator.Plan successor = second.nextPlan();
+    await().until(deposed.end::isDone);
+    JobEntry resumed = second.job("nightly");
+    JobEntry late = startedAt(resumed, 1).withProgress(Progress.NONE.withSpending(new CallStats(900, 0, 0, 0, 0, 0, 0, 0)).completed(5));
+    second.change("nightly", job -> job.updatedBy(late));
+    assertThat(second.job("nightly").progress().rowsDone()).isZero();
+
+    successor.calls = 7;
+    successor.end.complete(null);
+    await().until(() -> !second.job("nightly").isRunning());
+
+    Progress receipt = second.job("nightly").progress();
+    assertThat(receipt.fraction()).isEqualTo(1);
+    assertThat(receipt.calls().calls()).isEqualTo(907);
+  }
+
+  private static JobEntry startedAt(JobEntry job, long epoch) {
+    return new JobEntry(job.name(), job.queryId(), job.user(), job.submitted(), job.state(), epoch, job.holder(), Progress.NONE, null, null);
+  }
+
+  @Test
+  void theCommitThatCancelsAJobReleasesItsClaim() throws Exception {
+    first.run(SUBMIT);
+    first.nextPlan();
+    var claim = new Claim("nightly", Instant.now().plus(Duration.ofHours(1)), true);
+    second.catalog.commit(newest -> claim.on(new TableName("public", "digest"), newest));
+    second.change("nightly", job -> job.runningOn(new Peer("gone", 1, "127.0.0.1", 1)));
+
+    second.run("CANCEL JOB nightly");
+
+    assertThat(second.catalog.snapshot().containsAny("claim/")).isFalse();
+  }
+
+  @Test
+  void aRunThatLearnsLateOfItsOwnCommitEndsAsFinished() throws Exception {
+    first.run(SUBMIT);
+    ScriptedCoordinator.Plan plan = first.nextPlan();
+    first.change("nightly", JobEntry::committed);
+    plan.end.completeExceptionally(JobEntry.superseded());
+
+    await()
+        .untilAsserted(
+            () -> assertThat(first.queries()).filteredOn(query -> query.job() != null).extracting(QueryInfo::state).containsExactly(QueryInfo.State.FINISHED));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.InstantSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,10 +32,19 @@ class SchedulesTest {
       "SUBMIT JOB nightly SCHEDULE '0 2 * * *' AS INSERT INTO digest SELECT generate_series(1, 9)";
 
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
+  private final Set<String> held = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+  private volatile boolean overflows;
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
         public Optional<byte[]> get(String key) {
+          if (held.contains(key)) {
+            released.join();
+          }
+          if (overflows && key.startsWith("tables/")) {
+            throw new StackOverflowError();
+          }
           if (silent.contains(key)) {
             throw StoreException.unclear("no answer", null);
           }
@@ -143,6 +154,41 @@ class SchedulesTest {
   }
 
   @Test
+  void aRunThatIsSlowToStartHoldsUpNoOther() {
+    store.list("tables/").forEach(file -> held.add(file.key()));
+    first.run("CREATE TABLE other (id int)");
+    first.run(SUBMIT.replace("nightly", "other").replace("digest", "other"));
+    second.catalog.snapshot();
+
+    var turns = second.coordinator.startScheduledJobs(InstantSource.fixed(night(1)));
+
+    await().ignoreExceptions().until(() -> second.job("other").isRunning());
+    assertThat(turns).isNotDone();
+    released.complete(null);
+    turns.join();
+  }
+
+  @Test
+  void aRunWhoseCheckOverflowsTheStackFails() {
+    overflows = true;
+    second.tick(night(0));
+    assertThat(runs()).containsExactly(JobEntry.State.FAILED);
+  }
+
+  @Test
+  void aClockThatWasAheadSkipsNoTickAndOneThatIsBehindRepeatsNone() throws Exception {
+    first.tick(night(3).plusSeconds(600));
+    finish(first.nextPlan());
+    first.tick(night(0).minusSeconds(600));
+    assertThat(schedule().next()).isEqualTo(night(0));
+
+    first.tick(night(0));
+    finish(first.nextPlan());
+    second.tick(night(0).minusSeconds(600));
+    assertThat(schedule().next()).isEqualTo(night(1));
+  }
+
+  @Test
   void cancelPausesItAndDropForgetsIt() throws Exception {
     first.tick(night(0));
     first.nextPlan();
@@ -160,6 +206,15 @@ class SchedulesTest {
     var catalog = new Draft(first.catalog.snapshot());
     assertThat(catalog.list(Schedule.RUNS)).isEmpty();
     assertFails(first, "WAIT FOR JOB nightly", "42704");
+  }
+
+  @Test
+  void aPauseLeavesItsBudgetAsSubmitted() throws Exception {
+    first.run("ALTER ROLE admin SET max_model_calls = 5");
+    first.run("CANCEL JOB nightly");
+    first.run("RESUME JOB nightly");
+    first.tick(night(1));
+    assertThat(first.nextPlan().context.models().budget().calls()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -191,6 +246,11 @@ class SchedulesTest {
     "30 2 * * *, 2027-10-31T00:30:00Z, 2027-11-01T01:30:00Z",
     "30 2 * * *, 2027-10-31T01:10:00Z, 2027-11-01T01:30:00Z",
     "30 * * * *, 2027-10-31T00:30:00Z, 2027-10-31T01:30:00Z",
+    "'15,45 2 * * *', 2027-03-28T01:15:00Z, 2027-03-28T01:45:00Z",
+    "0 * * * 1-5, 2027-03-26T22:00:00Z, 2027-03-28T22:00:00Z",
+    "0 * * * 1-5, 2027-10-29T21:00:00Z, 2027-10-31T23:00:00Z",
+    "0 * 1 7 *, 2027-01-06T00:00:00Z, 2027-06-30T22:00:00Z",
+    "0 9 * * SUN-THU, 2027-01-07T08:00:00Z, 2027-01-10T08:00:00Z",
     "0 9 * * MON-FRI, 2027-01-08T08:00:00.2Z, 2027-01-11T08:00:00Z"
   })
   void aTimeOfDayComesOnceADayWhenClocksChange(String cron, Instant after, Instant next) {

@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.engine.catalog.Principal;
+import dev.lanternfish.engine.Coordinators;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.engine.activity.QueryInfo;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Defaults;
@@ -143,11 +147,23 @@ public final class ScriptedCoordinator implements AutoCloseable {
   /** Starts the scheduled runs that are due at a time. */
   void tick(Instant time) {
     catalog.snapshot();
-    coordinator.startScheduledJobs(InstantSource.fixed(time));
+    coordinator.startScheduledJobs(InstantSource.fixed(time)).join();
   }
 
   Plan nextPlan() throws InterruptedException {
     return started.take();
+  }
+
+  /** The jobs that another coordinator claims to run. */
+  List<JobEntry> claimsOf(ScriptedCoordinator holder) {
+    return List.of(rpc.call(holder.rpc.self(), Jobs.CLAIMS, true).join());
+  }
+
+  /** What system.queries would show of this coordinator. */
+  List<QueryInfo> queries() {
+    var list = new Method<>("queries.list", Object.class, QueryInfo[].class, Coordinators.TIMEOUT);
+    Principal viewer = Principal.of(new Draft(catalog.cached()), Bootstrap.ADMINISTRATOR);
+    return List.of(rpc.call(rpc.self(), list, Map.of("viewer", viewer, "withPlans", false)).join());
   }
 
   JobEntry job(String name) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import dev.lanternfish.fakemodel.FakeModel;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.answers;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -113,6 +114,27 @@ class JobsTest {
     assertThat(traffic("thrifty").answered).isBetween(200L, 232L);
     assertThat(second.number("SELECT calls FROM system.jobs WHERE name = 'thrifty'"))
         .isEqualTo(traffic("thrifty").arrivals);
+  }
+
+  @Test
+  void aJobWhoseEveryCallFailedDoesNotCommitAfterATakeover() throws Exception {
+    try (FakeModel held = FakeModel.start(Map.of("median", "5ms", "tail_share", 0, "stalled", true))) {
+      first.run("CREATE GATEWAY held WITH (url = '%s', requests_per_second = 500)".formatted(held.url()));
+      first.run("CREATE MODEL held WITH (gateway = 'held'); SET model_error_policy = 'null'");
+      // The second call site only keeps the job open.
+      first.run(
+          """
+          SUBMIT JOB hopeless AS CREATE TABLE hopeless AS
+          SELECT ai_complete('REFUSEDROW [tag:hopeless] ' || id, instructions => 'hopeless') AS a, ai_complete('' || id, model => 'held') AS b
+          FROM numbers WHERE id <= 60""");
+      await()
+          .atMost(60, SECONDS)
+          .until(() -> traffic("hopeless").answered >= 60 && first.number("SELECT calls FROM system.jobs WHERE name = 'hopeless'") >= 120);
+      cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
+      held.client().configure(Map.of("stalled", false));
+
+      assertFails(second, "WAIT FOR JOB hopeless", "39000");
+    }
   }
 
   @ParameterizedTest

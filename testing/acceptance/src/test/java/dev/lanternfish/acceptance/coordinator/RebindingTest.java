@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import dev.lanternfish.fakemodel.FakeModel;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.inBackground;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -52,7 +53,9 @@ class RebindingTest {
    * session acts. Gives the write's failure, or null.
    */
   private Throwable race(String write, String meanwhile) throws SQLException {
-    cluster.gateway().configure(Map.of("stalled", true));
+    
+
+  cluster.gateway().configure(Map.of("stalled", true));
     CompletableFuture<Throwable> outcome =
         inBackground(
             owner,
@@ -199,6 +202,48 @@ class RebindingTest {
     owner.run("ALTER TABLE digest ADD valid_from timestamptz DEFAULT '2999-01-01'");
     assertThat(race(chain, "INSERT INTO digest VALUES (9, 'new', now())")).isNull();
     assertThat(contents("digest")).isEqualTo("9new");
+  }
+
+  @Test
+  void statementsThatRunAgainKeepTheirOwnSamples() throws Exception {
+    try (FakeModel open = FakeModel.start(Map.of("median", "5ms", "tail_share", 0))) {
+      owner.run("CREATE GATEWAY open WITH (url = '%s', requests_per_second = 500)".formatted(open.url()));
+      owner.run("CREATE MODEL voter WITH (gateway = 'open', temperature = 1)");
+      owner.run("CREATE TABLE votes (vote text); SET model_hedging = off");
+      String vote = "INSERT INTO votes SELECT ai_complete('' || id, model => 'voter') FROM tickets; ";
+
+      assertThat(race(vote + vote + "DELETE FROM digest WHERE $slow(id)", "UPDATE digest SET body = 'new'")).isNull();
+
+      assertThat(open.client().stats().answered).isEqualTo(6);
+      assertThat(
+              owner.rows(
+                  "SELECT count(*), sum(calls) FROM system.query_history WHERE sql LIKE 'INSERT INTO votes%' GROUP BY query_id"))
+          .containsExactly(List.of("2", "3"), List.of("2", "3"));
+    }
+  }
+
+  @Test
+  void aStatementThatRunsAgainBeforeASetKeepsToItsBudget() throws Exception {
+    owner.run("SET max_model_calls = 4; SET model_hedging = off");
+    assertThat(race("DELETE FROM digest WHERE $slow(id || body); RESET query_tag", "UPDATE digest SET body = 'new'"))
+        .hasFieldOrPropertyWithValue("SQLState", "53400");
+    assertThat(cluster.gateway().stats().tag(name).arrivals).isLessThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT set_config('search_path', upper('$schema, public'), false) | 1old 2old 3old
+          CREATE SCHEMA "x,Y"; CREATE TABLE "x,Y".tickets AS SELECT 7 AS id, '' AS body; SET search_path = "x,Y", $schema | 7
+          CREATE TEMPORARY TABLE tickets AS SELECT 8 AS id, '' AS body; SET search_path = $schema, pg_temp | 1old 2old 3old
+          SET search_path = pg_temp, $schema; CREATE TABLE tickets AS SELECT 9 AS id, '' AS body | 9
+          """)
+  void theSearchPathIsReadAsPostgresReadsIt(String setUp, String expected) throws Exception {
+    other.run(setUp.replace("$schema", name));
+    assertThat(contents("tickets")).isEqualTo(expected);
   }
 
   @Test
